@@ -1,0 +1,43 @@
+package dev.zaffre.common;
+
+/** The error codes that clients see, each with its HTTP status. */
+public enum ErrorCode {
+    INVALID_SQL(400, false),
+    UNSUPPORTED(400, false),
+    INVALID_REQUEST(400, false),
+    INVALID_OFFSET(400, false),
+    INVALID_CONFIGURATION(400, false),
+    PAGE_TOO_LARGE(400, false),
+    ARITHMETIC_ERROR(400, false),
+    /** A value that a cast or function cannot accept, or a scalar subquery with several rows. */
+    INVALID_VALUE(400, false),
+    UNAUTHENTICATED(401, false),
+    QUERY_NOT_FOUND(404, false),
+    CANCELLED(409, false),
+    QUERY_EXPIRED(410, false),
+    INTERNAL_ERROR(500, false),
+    MEMORY_LIMIT_EXCEEDED(500, false),
+    DATA_CORRUPT(500, false),
+    WORKER_LOST(502, true),
+    DATA_UNAVAILABLE(502, true),
+    LOOKUP_FAILED(502, true),
+    BUSY(503, true),
+    QUERY_TIMEOUT(504, false);
+
+    private final int httpStatus;
+    private final boolean retryable;
+
+    ErrorCode(int httpStatus, boolean retryable) {
+        this.httpStatus = httpStatus;
+        this.retryable = retryable;
+    }
+
+    public int getHttpStatus() {
+        return httpStatus;
+    }
+
+    /** Returns whether the same query may succeed when it is submitted again. */
+    public boolean isRetryable() {
+        return retryable;
+    }
+}

@@ -1,0 +1,26 @@
+package dev.zaffre.common;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.smile.SmileFactory;
+
+/** Mappers for records. Only record components are written, under snake_case names; getters are ignored. */
+public final class Json {
+    /** JSON text, for clients and files. */
+    public static final ObjectMapper TEXT = configure(new ObjectMapper());
+    /** Smile, for messages between nodes. */
+    public static final ObjectMapper BINARY = configure(new ObjectMapper(new SmileFactory()));
+
+    private Json() {}
+
+    private static ObjectMapper configure(ObjectMapper mapper) {
+        return mapper.setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
+                .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+                .setVisibility(PropertyAccessor.FIELD, Visibility.ANY)
+                .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);
+    }
+}

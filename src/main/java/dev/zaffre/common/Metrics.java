@@ -1,0 +1,50 @@
+package dev.zaffre.common;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+
+/** The metrics of one node. Components register theirs at construction, so each is exported from startup. */
+public final class Metrics {
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+
+    /** Registers a counter; {@code name} ends with {@code _total}. */
+    public LongAdder registerCounter(String name, String help) {
+        LongAdder counter = new LongAdder();
+        registerCounter(name, help, counter::sum);
+        return counter;
+    }
+
+    public void registerCounter(String name, String help, LongSupplier value) {
+        CounterWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(callback -> callback.call((double) value.getAsLong()))
+                .register(registry);
+    }
+
+    public void registerGauge(String name, String help, LongSupplier value) {
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(callback -> callback.call((double) value.getAsLong()))
+                .register(registry);
+    }
+
+    /** Returns every metric in the Prometheus text format. */
+    public byte[] formatText() {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(output, registry.scrape());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toByteArray();
+    }
+}

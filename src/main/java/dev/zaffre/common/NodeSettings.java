@@ -1,0 +1,23 @@
+package dev.zaffre.common;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/** The share of its machine that a node may use. The defaults of other settings derive from it. */
+public final class NodeSettings {
+    public static final Setting<Integer> CPU_COUNT = Setting.ofInteger(
+            "node.cpu_count",
+            "Cores that this node may use. Default: all, divided among the nodes of a local cluster.",
+            1,
+            4096,
+            _ -> Runtime.getRuntime().availableProcessors());
+    public static final Setting<Long> MEMORY = Setting.ofSize(
+            "node.memory",
+            "Memory that this node may use. Default: all, divided among the nodes of a local cluster.",
+            _ -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                    .getTotalMemorySize());
+    public static final List<Setting<?>> ALL = List.of(CPU_COUNT, MEMORY);
+
+    private NodeSettings() {}
+}
