@@ -5,7 +5,14 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.SmileFactory;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Mappers for records. Only record components are written, under snake_case names; getters are ignored. */
 public final class Json {
@@ -18,9 +25,23 @@ public final class Json {
 
     private static ObjectMapper configure(ObjectMapper mapper) {
         return mapper.setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .setAnnotationIntrospector(new SealedTypeIntrospector())
                 .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
                 .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
                 .setVisibility(PropertyAccessor.FIELD, Visibility.ANY)
                 .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);
+    }
+
+    /** Takes the subtypes of a sealed interface from its permits clause, so that no annotation repeats the list. */
+    private static final class SealedTypeIntrospector extends JacksonAnnotationIntrospector {
+        @Override
+        public @Nullable List<NamedType> findSubtypes(Annotated annotated) {
+            Class<?> type = annotated.getRawType();
+            return annotated instanceof AnnotatedClass && type.isSealed()
+                    ? Stream.of(type.getPermittedSubclasses())
+                            .map(NamedType::new)
+                            .toList()
+                    : super.findSubtypes(annotated);
+        }
     }
 }

@@ -1,0 +1,4 @@
+package dev.zaffre.columnar;
+
+/** The name and type of a column. */
+public record Column(String name, Type type) {}

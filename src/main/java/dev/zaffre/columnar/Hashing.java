@@ -1,0 +1,89 @@
+package dev.zaffre.columnar;
+
+import dev.zaffre.memory.Buffer;
+import java.util.Arrays;
+
+/** Hashes of values. Values that are equal in SQL hash equally, in every process and in every encoding. */
+public final class Hashing {
+    private static final long NULL_WORD = 0x5851F42D4C957F2DL;
+
+    private Hashing() {}
+
+    /** Returns a bijective, well-mixed function of {@code value}. */
+    public static long mix(long value) {
+        long mixed = (value ^ (value >>> 32)) * 0xD6E8FEB86659FD93L;
+        mixed = (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
+        return mixed ^ (mixed >>> 32);
+    }
+
+    public static long combine(long hash, long word) {
+        return mix(hash * 0x9E3779B97F4A7C15L + word);
+    }
+
+    /** Returns the bits of {@code value}, with one representation for both zeros and one for every NaN. */
+    public static long normalizeDouble(double value) {
+        return Double.doubleToLongBits(value + 0.0);
+    }
+
+    /**
+     * Stores the hash of {@code columnIndexes} of each row in {@code hashes}. Rows that were partitioned by the hash
+     * with one {@code seed} are evenly spread under another.
+     */
+    public static void hashRows(Batch batch, int[] columnIndexes, long seed, long[] hashes) {
+        Arrays.fill(hashes, 0, batch.rowCount(), seed);
+        for (int columnIndex : columnIndexes) {
+            combineColumn(batch.getColumn(columnIndex), batch.rowCount(), hashes);
+        }
+    }
+
+    /** Combines the first {@code rowCount} values of {@code vector} into {@code hashes}. */
+    public static void combineColumn(Vector vector, int rowCount, long[] hashes) {
+        Buffer nulls = vector.nulls();
+        Dictionary dictionary = vector.dictionary();
+        if (nulls == null && dictionary != null) {
+            combineCodes(vector.values(), dictionary, rowCount, hashes);
+        } else if (vector.getLayout() == Layout.LONG) {
+            if (nulls == null) {
+                combineLongs(vector.values(), rowCount, hashes);
+            } else {
+                combineNullableLongs(vector.values(), nulls, rowCount, hashes);
+            }
+        } else {
+            for (int row = 0; row < rowCount; row++) {
+                hashes[row] = combine(hashes[row], vector.isNull(row) ? NULL_WORD : reduceToWord(vector, row));
+            }
+        }
+    }
+
+    private static void combineLongs(Buffer values, int rowCount, long[] hashes) {
+        for (int row = 0; row < rowCount; row++) {
+            hashes[row] = combine(hashes[row], values.getLong(row));
+        }
+    }
+
+    private static void combineNullableLongs(Buffer values, Buffer nulls, int rowCount, long[] hashes) {
+        for (int row = 0; row < rowCount; row++) {
+            long nullMask = -nulls.getByte(row);
+            hashes[row] = combine(hashes[row], (values.getLong(row) & ~nullMask) | (NULL_WORD & nullMask));
+        }
+    }
+
+    private static void combineCodes(Buffer codes, Dictionary dictionary, int rowCount, long[] hashes) {
+        for (int row = 0; row < rowCount; row++) {
+            hashes[row] = combine(hashes[row], dictionary.getHash(codes.getLong(row)));
+        }
+    }
+
+    private static long reduceToWord(Vector vector, int row) {
+        Dictionary dictionary = vector.dictionary();
+        if (dictionary != null) {
+            return dictionary.getHash(vector.getLong(row));
+        }
+        return switch (vector.getLayout()) {
+            case LONG -> vector.getLong(row);
+            case DOUBLE -> normalizeDouble(vector.getDouble(row));
+            case INT128 -> combine(mix(vector.getHigh(row)), vector.getLow(row));
+            case STRING -> Strings.hash(vector.getStringAddress(row), vector.getStringLength(row));
+        };
+    }
+}

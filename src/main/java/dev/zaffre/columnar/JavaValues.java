@@ -1,0 +1,109 @@
+package dev.zaffre.columnar;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.zaffre.memory.NativeMemory;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts single values to and from Java objects, for literals and other small inputs: Boolean, Long for every integer
+ * type, Double for REAL and DOUBLE, BigDecimal, String, byte[], LocalDate and LocalDateTime.
+ */
+public final class JavaValues {
+    private static final long MICROS_PER_SECOND = 1_000_000;
+
+    private JavaValues() {}
+
+    public static List<@Nullable Object> getRow(Batch batch, int row) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (Vector column : batch.columns()) {
+            values.add(get(column, row));
+        }
+        return values;
+    }
+
+    public static @Nullable Object get(Vector vector, int row) {
+        if (vector.isNull(row)) {
+            return null;
+        }
+        return switch (vector.type().kind()) {
+            case BOOLEAN -> vector.getLong(row) != 0;
+            case TINYINT, SMALLINT, INTEGER, BIGINT -> vector.getLong(row);
+            case REAL, DOUBLE -> vector.getDouble(row);
+            case DECIMAL ->
+                new BigDecimal(getUnscaled(vector, row), vector.type().scale());
+            case VARCHAR -> new String(getBytes(vector, row), UTF_8);
+            case VARBINARY -> getBytes(vector, row);
+            case DATE -> LocalDate.ofEpochDay(vector.getLong(row));
+            case TIMESTAMP -> toDateTime(vector.getLong(row));
+        };
+    }
+
+    public static void append(VectorBuilder builder, @Nullable Object value) {
+        if (value == null) {
+            builder.appendNull();
+            return;
+        }
+        Type type = builder.getType();
+        switch (type.getLayout()) {
+            case LONG -> builder.appendLong(toLong(type, value));
+            case DOUBLE -> builder.appendDouble(((Number) value).doubleValue());
+            case INT128 -> {
+                BigInteger unscaled = toUnscaled(type, value);
+                builder.appendInt128(
+                        unscaled.longValue(), unscaled.shiftRight(64).longValue());
+            }
+            case STRING -> {
+                byte[] bytes = value instanceof String text ? text.getBytes(UTF_8) : (byte[]) value;
+                NativeMemory.copyFromArray(bytes, 0, builder.appendString(bytes.length), bytes.length);
+            }
+        }
+    }
+
+    /** Returns the stored form of a value whose type has the LONG layout. */
+    public static long toLong(Type type, Object value) {
+        return switch (value) {
+            case Boolean flag -> flag ? 1 : 0;
+            case BigDecimal _ -> toUnscaled(type, value).longValueExact();
+            case LocalDate date -> date.toEpochDay();
+            case LocalDateTime time -> time.toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND + time.getNano() / 1_000;
+            default -> ((Number) value).longValue();
+        };
+    }
+
+    public static LocalDateTime toDateTime(long epochMicros) {
+        return LocalDateTime.ofEpochSecond(
+                Math.floorDiv(epochMicros, MICROS_PER_SECOND),
+                (int) Math.floorMod(epochMicros, MICROS_PER_SECOND) * 1_000,
+                ZoneOffset.UTC);
+    }
+
+    public static BigInteger toBigInteger(long low, long high) {
+        BigInteger signedLow = BigInteger.valueOf(low);
+        return BigInteger.valueOf(high)
+                .add(low < 0 ? BigInteger.ONE : BigInteger.ZERO)
+                .shiftLeft(64)
+                .add(signedLow);
+    }
+
+    private static BigInteger toUnscaled(Type type, Object value) {
+        return ((BigDecimal) value).setScale(type.scale()).unscaledValue();
+    }
+
+    private static BigInteger getUnscaled(Vector vector, int row) {
+        return vector.getLayout() == Layout.LONG
+                ? BigInteger.valueOf(vector.getLong(row))
+                : toBigInteger(vector.getLow(row), vector.getHigh(row));
+    }
+
+    private static byte[] getBytes(Vector vector, int row) {
+        return NativeMemory.toArray(vector.getStringAddress(row), vector.getStringLength(row));
+    }
+}

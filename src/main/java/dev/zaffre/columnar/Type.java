@@ -1,0 +1,75 @@
+package dev.zaffre.columnar;
+
+/** A SQL type. Every type is nullable. {@code precision} and {@code scale} are 0 except for DECIMAL. */
+public record Type(Kind kind, int precision, int scale) {
+    public static final int MAX_PRECISION = 38;
+    /** The largest precision whose unscaled values use {@link Layout#LONG}. */
+    public static final int MAX_LONG_PRECISION = 18;
+
+    public static final Type BOOLEAN = of(Kind.BOOLEAN);
+    public static final Type TINYINT = of(Kind.TINYINT);
+    public static final Type SMALLINT = of(Kind.SMALLINT);
+    public static final Type INTEGER = of(Kind.INTEGER);
+    public static final Type BIGINT = of(Kind.BIGINT);
+    public static final Type REAL = of(Kind.REAL);
+    public static final Type DOUBLE = of(Kind.DOUBLE);
+    public static final Type VARCHAR = of(Kind.VARCHAR);
+    public static final Type VARBINARY = of(Kind.VARBINARY);
+    public static final Type DATE = of(Kind.DATE);
+    public static final Type TIMESTAMP = of(Kind.TIMESTAMP);
+
+    /** The type families. */
+    public enum Kind {
+        /** 0 or 1. */
+        BOOLEAN,
+        TINYINT,
+        SMALLINT,
+        INTEGER,
+        BIGINT,
+        /** A double that is exactly representable as a float. */
+        REAL,
+        DOUBLE,
+        /** The unscaled value. */
+        DECIMAL,
+        /** UTF-8 bytes. */
+        VARCHAR,
+        VARBINARY,
+        /** Days since 1970-01-01. */
+        DATE,
+        /** Microseconds since 1970-01-01T00:00, without a time zone. */
+        TIMESTAMP
+    }
+
+    public Type {
+        if (kind == Kind.DECIMAL && (precision < 1 || precision > MAX_PRECISION || scale < 0 || scale > precision)) {
+            throw new IllegalArgumentException("Invalid type DECIMAL(" + precision + "," + scale + ")");
+        }
+    }
+
+    public static Type decimal(int precision, int scale) {
+        return new Type(Kind.DECIMAL, precision, scale);
+    }
+
+    private static Type of(Kind kind) {
+        return new Type(kind, 0, 0);
+    }
+
+    public Layout getLayout() {
+        return switch (kind) {
+            case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> Layout.LONG;
+            case REAL, DOUBLE -> Layout.DOUBLE;
+            case DECIMAL -> precision <= MAX_LONG_PRECISION ? Layout.LONG : Layout.INT128;
+            case VARCHAR, VARBINARY -> Layout.STRING;
+        };
+    }
+
+    public boolean isInteger() {
+        return kind == Kind.TINYINT || kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+    }
+
+    /** Returns the SQL spelling. */
+    @Override
+    public String toString() {
+        return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
+    }
+}

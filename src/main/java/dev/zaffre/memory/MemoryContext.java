@@ -1,0 +1,186 @@
+package dev.zaffre.memory;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns off-heap buffers and accounts them to its ancestors and its pool. Closing it frees its buffers and closes its
+ * children, so an owner need not free buffers one by one. Thread-safe.
+ */
+public final class MemoryContext implements AutoCloseable {
+    /** State of this size never has to spill, so that every operator makes progress. */
+    private static final long GUARANTEED_BYTES = 1 << 20;
+
+    private static final double SPILL_THRESHOLD = 0.65;
+    /** Small state may grow after large state has begun to spill, so that short queries stay in memory. */
+    private static final double SMALL_STATE_SPILL_THRESHOLD = 0.85;
+
+    private static final int SMALL_STATE_DIVISOR = 64;
+
+    private final MemoryPool pool;
+    private final @Nullable MemoryContext parent;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    @GuardedBy("this")
+    private final Map<Long, Long> blockSizesByAddress = new HashMap<>();
+
+    @GuardedBy("this")
+    private final Set<MemoryContext> children = new HashSet<>();
+
+    @GuardedBy("this")
+    private long externalBytes;
+
+    @GuardedBy("this")
+    private boolean closed;
+
+    MemoryContext(MemoryPool pool, @Nullable MemoryContext parent) {
+        this.pool = pool;
+        this.parent = parent;
+    }
+
+    public synchronized MemoryContext createChild() {
+        checkOpen();
+        MemoryContext child = new MemoryContext(pool, this);
+        children.add(child);
+        return child;
+    }
+
+    /**
+     * Returns {@code size} uninitialized bytes, followed by {@link Buffer#PADDING} more. It succeeds while other
+     * queries fill the pool, and throws MEMORY_LIMIT_EXCEEDED only when the top-level context alone exceeds the limit.
+     * State that can spill asks {@link #canGrow} first.
+     */
+    public synchronized Buffer allocate(long size) {
+        checkOpen();
+        long blockSize = MemoryPool.getBlockSize(size);
+        checkLimit(blockSize);
+        account(blockSize);
+        try {
+            long address = pool.allocateBlock(blockSize);
+            blockSizesByAddress.put(address, blockSize);
+            return new Buffer(address, size);
+        } catch (ZaffreException e) {
+            account(-blockSize);
+            throw e;
+        }
+    }
+
+    public Buffer allocateZeroed(long size) {
+        Buffer buffer = allocate(size);
+        buffer.fill((byte) 0);
+        return buffer;
+    }
+
+    /** Returns {@code buffer} if it has {@code minimumSize} bytes, or else a copy that is at least twice as large. */
+    public Buffer grow(Buffer buffer, long minimumSize) {
+        if (buffer.size() >= minimumSize) {
+            return buffer;
+        }
+        Buffer grown = allocate(Math.max(minimumSize, buffer.size() * 2));
+        buffer.copyTo(0, grown, 0, buffer.size());
+        free(buffer);
+        return grown;
+    }
+
+    /** Frees a buffer that this context allocated. Ignores {@link Buffer#EMPTY}, and any buffer once closed. */
+    public synchronized void free(Buffer buffer) {
+        if (closed || buffer.address() == 0) {
+            return;
+        }
+        Long blockSize = blockSizesByAddress.remove(buffer.address());
+        if (blockSize == null) {
+            throw new IllegalArgumentException(buffer + " is not a live allocation of this context");
+        }
+        account(-blockSize);
+        pool.freeBlock(buffer.address(), blockSize);
+    }
+
+    /** Accounts memory that is allocated elsewhere, such as network buffers. Negative counts release it. */
+    public synchronized void addExternalBytes(long byteCount) {
+        if (!closed) {
+            externalBytes += byteCount;
+            account(byteCount);
+        }
+    }
+
+    /** Returns whether the state in this context may grow by {@code byteCount}, or must spill or flush first. */
+    public boolean canGrow(long byteCount) {
+        long grownSize = usedBytes.get() + byteCount;
+        double threshold =
+                grownSize <= pool.getLimit() / SMALL_STATE_DIVISOR ? SMALL_STATE_SPILL_THRESHOLD : SPILL_THRESHOLD;
+        return grownSize <= GUARANTEED_BYTES || pool.getUsedBytes() + byteCount <= pool.getLimit() * threshold;
+    }
+
+    /** Returns the bytes of this context and its descendants. */
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    public MemoryPool getPool() {
+        return pool;
+    }
+
+    @Override
+    public void close() {
+        List<MemoryContext> openChildren;
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+            openChildren = List.copyOf(children);
+            account(-externalBytes);
+            blockSizesByAddress.forEach((address, blockSize) -> {
+                account(-blockSize);
+                pool.freeBlock(address, blockSize);
+            });
+            blockSizesByAddress.clear();
+        }
+        openChildren.forEach(MemoryContext::close);
+        if (parent != null) {
+            parent.removeChild(this);
+        }
+    }
+
+    private synchronized void removeChild(MemoryContext child) {
+        children.remove(child);
+    }
+
+    private void account(long byteCount) {
+        for (MemoryContext context = this; context != null; context = context.parent) {
+            context.usedBytes.addAndGet(byteCount);
+        }
+        pool.addUsedBytes(byteCount);
+    }
+
+    private void checkLimit(long byteCount) {
+        if (parent != null) {
+            parent.checkLimit(byteCount);
+        } else if (usedBytes.get() + byteCount > pool.getLimit()) {
+            throw new ZaffreException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                    "Cannot allocate %s in addition to %s: %s allows %s"
+                            .formatted(
+                                    Units.formatSize(byteCount),
+                                    Units.formatSize(usedBytes.get()),
+                                    pool.getLimitName(),
+                                    Units.formatSize(pool.getLimit())));
+        }
+    }
+
+    @GuardedBy("this")
+    private void checkOpen() {
+        if (closed) {
+            throw new IllegalStateException("The memory context is closed");
+        }
+    }
+}

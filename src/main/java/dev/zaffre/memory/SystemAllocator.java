@@ -1,0 +1,63 @@
+package dev.zaffre.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+
+/** The C library's allocator. Large blocks use huge pages, because hash tables and sorts are bound by TLB misses. */
+final class SystemAllocator {
+    private static final long HUGE_PAGE_SIZE = 2 << 20;
+    private static final int CACHE_LINE_SIZE = 64;
+    private static final int MADV_DONTNEED = 4;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final MethodHandle ALIGNED_ALLOC =
+            link("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+    private static final MethodHandle MADVISE = link(
+            "madvise",
+            FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT).dropReturnLayout());
+
+    private SystemAllocator() {}
+
+    /** Allocates {@code size} bytes, a multiple of 64. */
+    static long allocate(long size) {
+        boolean isHuge = size >= HUGE_PAGE_SIZE;
+        long address;
+        try {
+            address = (long) ALIGNED_ALLOC.invokeExact(isHuge ? HUGE_PAGE_SIZE : CACHE_LINE_SIZE, size);
+            if (isHuge && address != 0) {
+                MADVISE.invokeExact(address, size & -HUGE_PAGE_SIZE, MADV_HUGEPAGE);
+            }
+        } catch (Throwable e) {
+            throw new IllegalStateException("aligned_alloc failed", e);
+        }
+        if (address == 0) {
+            throw new ZaffreException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED, "The system refused to allocate " + Units.formatSize(size));
+        }
+        return address;
+    }
+
+    static void free(long address, long size) {
+        try {
+            if (size >= HUGE_PAGE_SIZE) {
+                // free alone may leave the pages resident in the C library's arena.
+                MADVISE.invokeExact(address, size & -HUGE_PAGE_SIZE, MADV_DONTNEED);
+            }
+            FREE.invokeExact(address);
+        } catch (Throwable e) {
+            throw new IllegalStateException("free failed", e);
+        }
+    }
+
+    private static MethodHandle link(String name, FunctionDescriptor descriptor) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+    }
+}

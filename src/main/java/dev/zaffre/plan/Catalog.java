@@ -1,0 +1,18 @@
+package dev.zaffre.plan;
+
+import java.util.List;
+
+/** The tables that a query is planned against. */
+public interface Catalog {
+    /** Returns the stored and the lookup tables. The list is the same object until a table changes. */
+    List<TableSchema> listTables();
+
+    /** Returns the rows in the row groups that the filter of {@code scan} does not exclude by their statistics. */
+    long countCandidateRows(PlanNode.Scan scan);
+
+    /**
+     * Returns true only if no two rows of this version of a stored table have equal non-NULL {@code columnNames}. It
+     * becomes known when an image with that key is built.
+     */
+    boolean isUniqueKey(TableSchema table, List<String> columnNames);
+}

@@ -1,0 +1,45 @@
+package dev.zaffre.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A chain of steps that runs as one or more single-threaded tasks.
+ *
+ * @param estimatedInputRowCount the rows that the source of the chain emits; it sets the number of tasks
+ * @param preferredNodeId the worker that a SINGLE fragment must run on; absent for any
+ */
+public record Fragment(
+        int id,
+        PlanNode root,
+        Placement placement,
+        Output output,
+        long estimatedInputRowCount,
+        @Nullable String preferredNodeId) {
+
+    /** Where the tasks run. */
+    public enum Placement {
+        /** On the workers that hold the splits of the chain's Scan. */
+        SOURCE,
+        /** One task for each hash or range partition, on workers. */
+        PARTITIONED,
+        /** One task on one worker. */
+        SINGLE,
+        /** One task on the coordinator, which emits the result. It has no scan and no join, and handles few rows or none. */
+        ROOT
+    }
+
+    /** Returns the steps from the source to the root. */
+    public List<PlanNode> listSteps() {
+        List<PlanNode> steps = new ArrayList<>();
+        for (PlanNode step = root; step != null; step = step.input()) {
+            steps.addFirst(step);
+        }
+        return steps;
+    }
+
+    public PlanNode getSource() {
+        return listSteps().getFirst();
+    }
+}

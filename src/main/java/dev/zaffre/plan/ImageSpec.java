@@ -1,0 +1,19 @@
+package dev.zaffre.plan;
+
+import dev.zaffre.columnar.Column;
+import java.util.List;
+
+/** The build side of broadcast joins. Its {@code id} is unique in a query, nested plans included. */
+public sealed interface ImageSpec {
+    int id();
+
+    /** Returns the key, as indexes into the image's columns. */
+    List<Integer> keys();
+
+    /** Every row of a table version, shared across queries. {@code columns} holds the keys and the referenced columns. */
+    record TableImage(int id, String tableName, String tableVersion, List<Column> columns, List<Integer> keys)
+            implements ImageSpec {}
+
+    /** The result of a subquery, private to its query. The ROOT fragment of {@code plan} runs on the builder. */
+    record QueryImage(int id, QueryPlan plan, List<Integer> keys) implements ImageSpec {}
+}

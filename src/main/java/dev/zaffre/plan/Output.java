@@ -1,0 +1,32 @@
+package dev.zaffre.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How the rows of a fragment's tasks reach the one fragment that consumes them. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Output {
+    /**
+     * To one task. The rows of each producer keep their order. It is also the output of the ROOT fragment.
+     *
+     * @param combiner a chain over a RemoteSource without fragment ids that shrinks these rows and keeps their types, such
+     *     as a partial aggregation, a top-N or a limit. Inner nodes of the gather tree run it any number of times.
+     */
+    record Gather(@Nullable PlanNode combiner) implements Output {}
+
+    /** To one task, which merges the producers' rows, each in {@code order}, into that order. */
+    record Merge(List<SortKey> order) implements Output {}
+
+    /** To a PARTITIONED fragment, so that equal {@code keys} meet in one task. */
+    record Hash(List<Integer> keys) implements Output {}
+
+    /**
+     * From a SOURCE fragment to a PARTITIONED one, so that each task gets one range of {@code order}, and equal keys meet.
+     * The coordinator chooses the bounds from a sample.
+     */
+    record Range(List<SortKey> order) implements Output {}
+
+    /** From the tasks of range partitions to one task, which reads them one after the other. */
+    record Concatenate() implements Output {}
+}

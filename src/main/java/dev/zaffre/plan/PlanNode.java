@@ -1,0 +1,197 @@
+package dev.zaffre.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression.Literal;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of a fragment. A fragment is a chain: build sides are images, and other inputs arrive by exchange. Each task
+ * of a fragment runs its own copy of the chain, on its own share of the rows.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface PlanNode {
+    List<Type> getOutputTypes();
+
+    /** Returns the previous step; absent for the source of the chain. */
+    default @Nullable PlanNode input() {
+        return null;
+    }
+
+    /** Reads {@code columns}, keeps the rows that pass {@code filter}, and emits {@code outputs}, indexes into {@code columns}. */
+    record Scan(
+            String tableName,
+            String tableVersion,
+            List<Column> columns,
+            @Nullable Expression filter,
+            List<Integer> outputs)
+            implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return outputs.stream().map(index -> columns.get(index).type()).toList();
+        }
+    }
+
+    /** Constant rows. Its fragment has one task. */
+    record Values(List<Type> types, List<List<Literal>> rows) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return types;
+        }
+    }
+
+    /** The output of other fragments. Several fragments, as in UNION ALL, have the same kind of unordered output. */
+    record RemoteSource(List<Integer> fragmentIds, List<Type> types) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return types;
+        }
+    }
+
+    /** Keeps the rows that pass {@code filter}, and computes {@code projections} for those rows alone. */
+    record Project(PlanNode input, @Nullable Expression filter, List<Expression> projections) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return projections.stream().map(Expression::type).toList();
+        }
+    }
+
+    /** Emits each input row once for each list of projections, for grouping sets and DISTINCT aggregates. */
+    record Expand(PlanNode input, List<List<Expression>> projectionLists) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return projectionLists.getFirst().stream().map(Expression::type).toList();
+        }
+    }
+
+    /**
+     * Probes an image and keeps the input order. It emits {@code probeOutputs}, then {@code buildOutputs} or the mark.
+     *
+     * @param probeKeys input columns with the layout and scale of the image's keys; none for a cross join
+     * @param buildFilter over the image's columns; selects the build rows that take part
+     * @param residual over the input's columns followed by the image's
+     */
+    record BroadcastJoin(
+            PlanNode input,
+            JoinType joinType,
+            int imageId,
+            List<Type> imageTypes,
+            List<Integer> probeKeys,
+            @Nullable Expression buildFilter,
+            @Nullable Expression residual,
+            List<Integer> probeOutputs,
+            List<Integer> buildOutputs)
+            implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            List<Type> probeTypes = select(input.getOutputTypes(), probeOutputs);
+            return switch (joinType) {
+                case INNER, LEFT -> concatenate(probeTypes, select(imageTypes, buildOutputs));
+                case SEMI, ANTI -> probeTypes;
+                case MARK, NULL_AWARE_MARK -> concatenate(probeTypes, List.of(Type.BOOLEAN));
+                case MATCHED_ROWS -> List.of(Type.BIGINT, Type.BIGINT);
+            };
+        }
+    }
+
+    /**
+     * Reads every bitmap of a {@link JoinType#MATCHED_ROWS} join, in one task, and emits the image's rows that pass
+     * {@code buildFilter} and are in none of them. With an inner join, that makes a join that preserves the build side.
+     */
+    record UnmatchedRows(
+            PlanNode input,
+            int imageId,
+            List<Type> imageTypes,
+            @Nullable Expression buildFilter,
+            List<Integer> buildOutputs)
+            implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return select(imageTypes, buildOutputs);
+        }
+    }
+
+    /** Builds the image that {@code request} describes from its input, in one task, and emits one row that locates it. */
+    record BuildImage(PlanNode input, String request) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return List.of(Type.VARCHAR);
+        }
+    }
+
+    /**
+     * Looks each input row up by its key and keeps the input order. It emits {@code probeOutputs}, then
+     * {@code lookupOutputs}.
+     *
+     * @param joinType INNER or LEFT
+     * @param probeKey the input column, with the layout and scale of the table's key
+     * @param lookupColumns the columns to fetch, which may include the key or be empty
+     * @param residual over the input's columns followed by {@code lookupColumns}
+     */
+    record LookupJoin(
+            PlanNode input,
+            JoinType joinType,
+            String tableName,
+            int probeKey,
+            List<Column> lookupColumns,
+            @Nullable Expression residual,
+            List<Integer> probeOutputs,
+            List<Integer> lookupOutputs)
+            implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            List<Type> lookupTypes = lookupColumns.stream().map(Column::type).toList();
+            return concatenate(select(input.getOutputTypes(), probeOutputs), select(lookupTypes, lookupOutputs));
+        }
+    }
+
+    /**
+     * Emits {@code keys}, then {@code calls}. Without keys it emits one row even for no input, unless it is partial.
+     *
+     * @param partial whether a later step merges the output, so that a group may be emitted several times
+     */
+    record Aggregate(PlanNode input, List<Integer> keys, List<AggregateCall> calls, boolean partial)
+            implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return concatenate(
+                    select(input.getOutputTypes(), keys),
+                    calls.stream().map(AggregateCall::type).toList());
+        }
+    }
+
+    /** Emits the first {@code limit} rows in {@code order}; all of them if {@code limit} is Long.MAX_VALUE. */
+    record Sort(PlanNode input, List<SortKey> order, long limit) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return input.getOutputTypes();
+        }
+    }
+
+    /** Skips {@code offset} rows and emits the next {@code limit}. */
+    record Limit(PlanNode input, long offset, long limit) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return input.getOutputTypes();
+        }
+    }
+
+    /** Emits {@code outputs} of about one in {@code stride} rows, to choose the bounds of range partitions. */
+    record Sample(PlanNode input, int stride, List<Integer> outputs) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return select(input.getOutputTypes(), outputs);
+        }
+    }
+
+    private static List<Type> select(List<Type> types, List<Integer> indexes) {
+        return indexes.stream().map(types::get).toList();
+    }
+
+    private static List<Type> concatenate(List<Type> first, List<Type> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

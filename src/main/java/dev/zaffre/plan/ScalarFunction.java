@@ -1,0 +1,119 @@
+package dev.zaffre.plan;
+
+/**
+ * The scalar functions, with PostgreSQL's semantics. The result is NULL if an argument is, unless stated otherwise.
+ * String positions and lengths count code points, from 1.
+ *
+ * <p>The operands of arithmetic and comparisons are <em>compatible</em>: all are exact numbers (integers and decimals of
+ * any precision and scale, which the evaluator aligns, rounding half away from zero to the type of the call), or all
+ * have one type. Overflow of the call's type and division by zero are ARITHMETIC_ERROR. NaN equals NaN and is above
+ * every other number.
+ */
+public enum ScalarFunction {
+    /** Two or more arguments, three-valued. An argument raises no error for rows that earlier ones have decided. */
+    AND,
+    OR,
+    NOT,
+    IS_NULL,
+    IS_NOT_NULL,
+    EQUAL,
+    NOT_EQUAL,
+    LESS_THAN,
+    LESS_THAN_OR_EQUAL,
+    GREATER_THAN,
+    GREATER_THAN_OR_EQUAL,
+    /** Never NULL. */
+    IS_NOT_DISTINCT_FROM,
+    /** (value, literal...), where the literals have the type of the value and may be NULL. */
+    IN,
+    /** (condition, result)..., else-result. The results have the type of the call; only the chosen one raises errors. */
+    CASE,
+    /** The arguments have the type of the call; those after the first non-NULL one raise no errors. */
+    COALESCE,
+    /** The arguments have the type of the call; NULLs are ignored. */
+    GREATEST,
+    LEAST,
+    /** Converts to the type of the call. */
+    CAST,
+
+    ADD,
+    SUBTRACT,
+    MULTIPLY,
+    /** Truncates if the call has an integer type. */
+    DIVIDE,
+    MODULO,
+    NEGATE,
+    ABS,
+    SIGN,
+    FLOOR,
+    CEILING,
+    /** (number, integer digit count). */
+    ROUND,
+    /** (number, integer digit count). */
+    TRUNCATE,
+    /** This and the following functions up to ATAN2 take and return DOUBLE. */
+    POWER,
+    SQRT,
+    CBRT,
+    EXP,
+    LN,
+    LOG10,
+    SIN,
+    COS,
+    TAN,
+    ASIN,
+    ACOS,
+    ATAN,
+    ATAN2,
+
+    /** (string, pattern, escape literal); an empty escape means none. */
+    LIKE,
+    /** Two or more strings, as the || operator. */
+    CONCAT,
+    /** Code points of a VARCHAR, bytes of a VARBINARY. */
+    LENGTH,
+    OCTET_LENGTH,
+    UPPER,
+    LOWER,
+    INITCAP,
+    /** (string, start [, length]). */
+    SUBSTRING,
+    /** (string, count). */
+    LEFT,
+    RIGHT,
+    /** (string, characters). */
+    LEFT_TRIM,
+    RIGHT_TRIM,
+    /** (string, length, fill). */
+    LEFT_PAD,
+    RIGHT_PAD,
+    /** (string, search, replacement). */
+    REPLACE,
+    /** (string, search); 0 if absent. */
+    POSITION,
+    /** (string, prefix). */
+    STARTS_WITH,
+    ENDS_WITH,
+    /** (string, delimiter, field number). */
+    SPLIT_PART,
+    /** (string, count). */
+    REPEAT,
+    REVERSE,
+    ASCII,
+    CHR,
+    /** (string, pattern literal): whether the pattern matches anywhere. */
+    REGEXP_LIKE,
+
+    /** (lower-case field literal such as 'year' or 'dow', DATE or TIMESTAMP); returns BIGINT. */
+    EXTRACT,
+    /** (lower-case unit literal, DATE or TIMESTAMP); returns the type of the second argument. */
+    DATE_TRUNC,
+    /** (DATE or TIMESTAMP, integer); returns the type of the first argument. */
+    ADD_MONTHS,
+    /** (DATE or TIMESTAMP, integer); returns the type of the first argument. */
+    ADD_DAYS,
+    /** (TIMESTAMP, integer). */
+    ADD_MICROSECONDS,
+    /** (DATE, DATE) in days, or (TIMESTAMP, TIMESTAMP) in microseconds: the first minus the second. */
+    TIME_DIFFERENCE
+}

@@ -1,0 +1,4 @@
+package dev.zaffre.plan;
+
+/** One column of a sort order. */
+public record SortKey(int columnIndex, boolean descending, boolean nullsFirst) {}

@@ -1,0 +1,35 @@
+package dev.zaffre.plan;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression.Literal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the planner knows about one version of a table.
+ *
+ * @param version identifies the content; no other content of any table has had it
+ * @param lookupKey the unique key column of a lookup table; absent for a stored table
+ */
+public record TableSchema(
+        String name,
+        String version,
+        List<TableColumn> columns,
+        long rowCount,
+        @Nullable String lookupKey) {
+
+    /**
+     * A column and its statistics, which are estimates and never decide a result.
+     *
+     * @param type absent if the column has an unsupported type, such as a list; only a query that uses it is refused
+     * @param distinctCount 0 if unknown
+     * @param averageSize the bytes of a value
+     */
+    public record TableColumn(
+            String name,
+            @Nullable Type type,
+            long distinctCount,
+            int averageSize,
+            @Nullable Literal minimum,
+            @Nullable Literal maximum) {}
+}
