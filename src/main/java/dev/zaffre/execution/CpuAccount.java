@@ -10,6 +10,12 @@ public final class CpuAccount {
     static final int LEVEL_COUNT = LEVEL_LIMITS.length + 1;
 
     private final AtomicLong usedNanos = new AtomicLong();
+    private final long startNanos = System.nanoTime();
+
+    /** Returns the System.nanoTime at which the query arrived on this node. */
+    public long getStartNanos() {
+        return startNanos;
+    }
 
     public long getUsedNanos() {
         return usedNanos.get();

@@ -1,0 +1,164 @@
+package dev.zaffre.execution;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.memory.MemoryPool;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One pipeline, run in time slices by a {@link TaskScheduler}. While it waits, it holds no thread. */
+public final class Task {
+    /** After this much waiting for its consumer, a task spills if memory is scarce. */
+    private static final long SHORT_BACKPRESSURE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** After this much waiting for its consumer, a task spills in any case. */
+    private static final long LONG_BACKPRESSURE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private enum State {
+        /** Not started, or blocked. Next: QUEUED. */
+        WAITING,
+        /** Next: RUNNING. */
+        QUEUED,
+        /** Next: WAITING, QUEUED or ENDED. */
+        RUNNING,
+        /** Running, and woken in the meantime. Next: QUEUED or ENDED. */
+        RUNNING_WOKEN,
+        ENDED
+    }
+
+    private final TaskScheduler scheduler;
+    private final FragmentContext fragment;
+    private final List<OperatorFactory> factories;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private final Pipeline pipeline = new Pipeline();
+    private boolean operatorsCreated;
+    private long backpressureNanos;
+    private long blockedSinceNanos;
+    private volatile boolean blockedBySink;
+    private volatile boolean cancelled;
+
+    @GuardedBy("this")
+    private State state = State.WAITING;
+
+    /** Creates a task of {@code factories}, from the source to the sink. It runs after the first {@link #wake}. */
+    public Task(TaskScheduler scheduler, FragmentContext fragment, List<OperatorFactory> factories) {
+        this.scheduler = scheduler;
+        this.fragment = fragment;
+        this.factories = factories;
+    }
+
+    /** Returns a future that completes when the task has finished, failed or been cancelled, and freed its memory. */
+    public CompletableFuture<Void> getCompletion() {
+        return completion;
+    }
+
+    /** Lets the task run. A call without a reason is harmless. */
+    public void wake() {
+        boolean wasWaiting;
+        synchronized (this) {
+            wasWaiting = state == State.WAITING;
+            if (wasWaiting) {
+                state = State.QUEUED;
+            } else if (state == State.RUNNING) {
+                state = State.RUNNING_WOKEN;
+            }
+        }
+        if (wasWaiting) {
+            scheduler.enqueue(this, fragment.cpuAccount());
+        }
+    }
+
+    /** Lets a task that waits for a slow consumer check whether it should spill. Call it about once a second. */
+    public void checkBackpressure() {
+        if (blockedBySink) {
+            wake();
+        }
+    }
+
+    /** Ends the task ahead of all queued work. */
+    public void cancel() {
+        cancelled = true;
+        wake();
+        if (!completion.isDone()) {
+            scheduler.enqueueUrgently(this, fragment.cpuAccount());
+        }
+    }
+
+    /** Runs until about {@code deadlineNanos}, unless another queue entry has already run this task. */
+    void runSlice(long deadlineNanos) {
+        synchronized (this) {
+            if (state != State.QUEUED) {
+                return;
+            }
+            state = State.RUNNING;
+        }
+        try {
+            CompletableFuture<?> blocker = cancelled ? null : advanceUntil(deadlineNanos);
+            if (cancelled || pipeline.isFinished()) {
+                end(null);
+            } else {
+                suspend(blocker);
+            }
+        } catch (RuntimeException | Error e) {
+            end(e);
+        }
+    }
+
+    private @Nullable CompletableFuture<?> advanceUntil(long deadlineNanos) {
+        if (!operatorsCreated) {
+            operatorsCreated = true;
+            factories.forEach(factory -> pipeline.addOperator(factory, fragment));
+        }
+        if (blockedBySink) {
+            blockedBySink = false;
+            backpressureNanos += System.nanoTime() - blockedSinceNanos;
+        }
+        do {
+            CompletableFuture<?> blocker = pipeline.advance();
+            if (blocker != null && !blocker.isDone()) {
+                return pipeline.isBlockedBySink() ? handleBackpressure(blocker) : blocker;
+            }
+        } while (!pipeline.isFinished() && System.nanoTime() < deadlineNanos);
+        return null;
+    }
+
+    private CompletableFuture<?> handleBackpressure(CompletableFuture<?> blocker) {
+        blockedSinceNanos = System.nanoTime();
+        blockedBySink = true;
+        MemoryPool pool = fragment.memory().getPool();
+        boolean isMemoryScarce = pool.getUsedBytes() > pool.getLimit() / 2;
+        if (backpressureNanos < (isMemoryScarce ? SHORT_BACKPRESSURE_NANOS : LONG_BACKPRESSURE_NANOS)) {
+            return blocker;
+        }
+        CompletableFuture<?> release = pipeline.releaseMemory();
+        return release == null ? blocker : CompletableFuture.anyOf(blocker, release);
+    }
+
+    private void suspend(@Nullable CompletableFuture<?> blocker) {
+        boolean wasWoken;
+        synchronized (this) {
+            wasWoken = state == State.RUNNING_WOKEN;
+            state = State.WAITING;
+        }
+        if (blocker == null || wasWoken) {
+            wake();
+        } else {
+            var _ = blocker.whenComplete((_, _) -> wake());
+        }
+    }
+
+    private void end(@Nullable Throwable failure) {
+        synchronized (this) {
+            state = State.ENDED;
+        }
+        blockedBySink = false;
+        var _ = pipeline.close().whenComplete((_, closeFailure) -> {
+            Throwable cause = failure != null ? failure : closeFailure;
+            if (cause == null) {
+                completion.complete(null);
+            } else {
+                completion.completeExceptionally(cause);
+            }
+        });
+    }
+}

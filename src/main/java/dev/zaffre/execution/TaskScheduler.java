@@ -1,0 +1,141 @@
+package dev.zaffre.execution;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs tasks in time slices on a fixed number of threads.
+ *
+ * <p>A query sinks through the levels of its {@link CpuAccount} as it uses CPU. The levels that have work share the CPU
+ * by weight (stride scheduling), so short queries go first and long ones keep a guaranteed share. Within a level the
+ * oldest query runs first, which keeps few queries half done and holding memory; no query waits long, because the older
+ * ones leave the level. The last level, which nobody leaves, is round robin.
+ */
+public final class TaskScheduler implements AutoCloseable {
+    private static final long SLICE_NANOS = 1_000_000;
+    private static final int[] LEVEL_WEIGHTS = {64, 24, 12, 8, 6};
+
+    private record Entry(Task task, CpuAccount account, Level level, long rank, long sequence) {}
+
+    private static final class Level {
+        final PriorityQueue<Entry> queue =
+                new PriorityQueue<>(Comparator.comparingLong(Entry::rank).thenComparingLong(Entry::sequence));
+        final int weight;
+        long virtualNanos;
+
+        Level(int weight) {
+            this.weight = weight;
+        }
+    }
+
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition workAvailable = lock.newCondition();
+    private final List<Level> levels = new ArrayList<>();
+    private final List<Thread> threads = new ArrayList<>();
+
+    @GuardedBy("lock")
+    private long virtualNanos;
+
+    @GuardedBy("lock")
+    private long nextSequence;
+
+    @GuardedBy("lock")
+    private boolean closed;
+
+    public TaskScheduler(int threadCount) {
+        for (int weight : LEVEL_WEIGHTS) {
+            levels.add(new Level(weight));
+        }
+        for (int index = 0; index < threadCount; index++) {
+            threads.add(Thread.ofPlatform().name("execution-" + index).daemon().start(this::runTasks));
+        }
+    }
+
+    public int getThreadCount() {
+        return threads.size();
+    }
+
+    /** Lets the threads end once no task is queued. */
+    @Override
+    public void close() {
+        lock.lock();
+        try {
+            closed = true;
+            workAvailable.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void enqueue(Task task, CpuAccount account) {
+        int levelIndex = account.getLevel();
+        long rank = levelIndex == CpuAccount.LEVEL_COUNT - 1 ? 0 : account.getStartNanos();
+        addEntry(task, account, levels.get(levelIndex), rank);
+    }
+
+    void enqueueUrgently(Task task, CpuAccount account) {
+        addEntry(task, account, levels.getFirst(), Long.MIN_VALUE);
+    }
+
+    private void addEntry(Task task, CpuAccount account, Level level, long rank) {
+        lock.lock();
+        try {
+            // A level earns no credit while it is idle.
+            level.virtualNanos = Math.max(level.virtualNanos, virtualNanos);
+            level.queue.add(new Entry(task, account, level, rank, nextSequence++));
+            workAvailable.signal();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void runTasks() {
+        Entry entry = takeEntry(null, 0);
+        while (entry != null) {
+            long startNanos = System.nanoTime();
+            entry.task().runSlice(startNanos + SLICE_NANOS);
+            long elapsedNanos = System.nanoTime() - startNanos;
+            entry.account().add(elapsedNanos);
+            entry = takeEntry(entry.level(), elapsedNanos);
+        }
+    }
+
+    /** Charges the previous slice to its level, and waits for the next task; absent once closed. */
+    private @Nullable Entry takeEntry(@Nullable Level previousLevel, long elapsedNanos) {
+        lock.lock();
+        try {
+            if (previousLevel != null) {
+                previousLevel.virtualNanos += elapsedNanos / previousLevel.weight;
+            }
+            while (true) {
+                Level next = findMostEntitledLevel();
+                if (next != null) {
+                    virtualNanos = Math.max(virtualNanos, next.virtualNanos);
+                    return next.queue.remove();
+                }
+                if (closed) {
+                    return null;
+                }
+                workAvailable.awaitUninterruptibly();
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private @Nullable Level findMostEntitledLevel() {
+        Level best = null;
+        for (Level level : levels) {
+            if (!level.queue.isEmpty() && (best == null || level.virtualNanos < best.virtualNanos)) {
+                best = level;
+            }
+        }
+        return best;
+    }
+}
