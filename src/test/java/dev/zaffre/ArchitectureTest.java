@@ -1,0 +1,63 @@
+package dev.zaffre;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.importer.ImportOption.DoNotIncludeTests;
+import com.tngtech.archunit.junit.AnalyzeClasses;
+import com.tngtech.archunit.junit.ArchTest;
+import com.tngtech.archunit.lang.ArchRule;
+import java.util.stream.Stream;
+
+@AnalyzeClasses(packages = "dev.zaffre", importOptions = DoNotIncludeTests.class)
+class ArchitectureTest {
+    @ArchTest
+    static final ArchRule DEPENDENCIES_POINT_DOWN = layeredArchitecture()
+            .consideringOnlyDependenciesInLayers()
+            .ensureAllClassesAreContainedInArchitecture()
+            .withOptionalLayers(true)
+            .layer("programs")
+            .definedBy(toPatterns("cli", "bench"))
+            .layer("nodes")
+            .definedBy(toPatterns("coordinator", "worker", "simulator", "client"))
+            .layer("features")
+            .definedBy(toPatterns("sql", "spool", "broadcast", "lookup", "exchange", "storage"))
+            .layer("engine")
+            .definedBy(toPatterns("execution", "plan", "transport"))
+            .layer("base")
+            .definedBy(toPatterns("columnar", "memory", "common"))
+            .whereLayer("programs")
+            .mayNotBeAccessedByAnyLayer()
+            .whereLayer("nodes")
+            .mayOnlyBeAccessedByLayers("programs")
+            .whereLayer("features")
+            .mayOnlyBeAccessedByLayers("programs", "nodes")
+            .whereLayer("engine")
+            .mayOnlyBeAccessedByLayers("programs", "nodes", "features");
+
+    @ArchTest
+    static final ArchRule PACKAGES_HAVE_NO_CYCLES =
+            slices().matching("dev.zaffre.(*)..").should().beFreeOfCycles();
+
+    @ArchTest
+    static final ArchRule ONLY_THE_PLANNER_USES_CALCITE = noClasses()
+            .that()
+            .resideOutsideOfPackages(toPatterns("sql"))
+            .should()
+            .dependOnClassesThat()
+            .resideInAPackage("org.apache.calcite..");
+
+    @ArchTest
+    static final ArchRule BENCHMARK_SHARES_NO_CODE_WITH_THE_ENGINE = noClasses()
+            .that()
+            .resideInAnyPackage(toPatterns("bench", "client"))
+            .should()
+            .dependOnClassesThat()
+            .resideInAnyPackage(toPatterns("execution", "plan", "sql", "columnar", "storage"))
+            .allowEmptyShould(true);
+
+    private static String[] toPatterns(String... packageNames) {
+        return Stream.of(packageNames).map(name -> "dev.zaffre." + name + "..").toArray(String[]::new);
+    }
+}
