@@ -1,0 +1,28 @@
+package dev.zaffre.execution.expression;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import java.util.List;
+
+/** Evaluates expressions without column references, for the planner. */
+public final class ConstantFolder {
+    private static final long MEMORY_LIMIT = 64L << 20;
+
+    private ConstantFolder() {}
+
+    /** Returns the value of {@code expression}, or throws the {@link ZaffreException} that execution would throw. */
+    public static Literal evaluate(Expression expression) {
+        MemoryPool pool = new MemoryPool("constant folding", MEMORY_LIMIT);
+        try (MemoryContext memory = pool.createContext()) {
+            Vector result = Evaluator.create(expression, memory).evaluate(new Batch(1, List.of()));
+            return Literal.of(expression.type(), JavaValues.get(result, 0));
+        } finally {
+            pool.trim();
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.zaffre.execution.expression.function;
+
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments and the result memory of one call of a {@link Kernel}.
+ *
+ * @param nulls the rows at which any argument is NULL; absent if there are none
+ * @param output uninitialized space for {@code rowCount} values
+ * @param scratch the owner of {@code output} and of the bytes of new strings
+ */
+public record Invocation(
+        List<Vector> arguments, int rowCount, @Nullable Buffer nulls, Buffer output, ScratchVector scratch) {
+    public Vector getArgument(int argumentIndex) {
+        return arguments.get(argumentIndex);
+    }
+
+    public boolean isNull(int row) {
+        return nulls != null && nulls.getByte(row) != 0;
+    }
+
+    /** Sets the result to a string that outlives the call, such as a part of an argument. */
+    public void setString(int row, long address, long length) {
+        output.setLong(2L * row, address);
+        output.setLong(2L * row + 1, length);
+    }
+
+    public void setString(int row, byte[] bytes) {
+        NativeMemory.copyFromArray(bytes, 0, allocateString(row, bytes.length), bytes.length);
+    }
+
+    /** Sets the result to a new string of {@code length} bytes, and returns the address to write them to. */
+    public long allocateString(int row, long length) {
+        if (length > 1 << 30) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_VALUE, "A string of " + length + " bytes exceeds the maximum of 1GB");
+        }
+        long address = scratch.allocateStringBytes(length);
+        setString(row, address, length);
+        return address;
+    }
+}
