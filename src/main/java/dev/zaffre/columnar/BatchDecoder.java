@@ -1,0 +1,96 @@
+package dev.zaffre.columnar;
+
+import static dev.zaffre.columnar.FrameFormat.createCorruptionError;
+
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Decodes the frames of {@link BatchEncoder}. Every method that takes a buffer expects a frame at its start and ignores
+ * what follows the frame. A malformed frame is DATA_CORRUPT, whether or not its checksum was verified. Not thread-safe.
+ */
+public final class BatchDecoder {
+    /** The bytes that {@link #getFrameSize} and {@link #getRowCount} read. */
+    public static final int HEADER_SIZE = FrameFormat.HEADER_SIZE;
+
+    private final List<ColumnDecoder> columns = new ArrayList<>();
+    private int frameRowCount;
+
+    public BatchDecoder(List<Type> types, MemoryContext memory) {
+        for (Type type : types) {
+            columns.add(new ColumnDecoder(type, memory));
+        }
+    }
+
+    /** Returns the size of the whole frame; {@code header} need not hold more than {@link #HEADER_SIZE} bytes. */
+    public static int getFrameSize(Buffer header) {
+        return readField(header, FrameFormat.SIZE_INDEX, "size", HEADER_SIZE + FrameFormat.PADDING, Integer.MAX_VALUE);
+    }
+
+    public static int getRowCount(Buffer header) {
+        return readField(header, FrameFormat.ROW_COUNT_INDEX, "row count", 0, BatchEncoder.MAX_ROW_COUNT);
+    }
+
+    /** Throws DATA_CORRUPT if the frame differs from what was encoded. Call it on frames from a disk or a socket. */
+    public static void verifyChecksum(Buffer frame) {
+        int actualChecksum = FrameFormat.computeChecksum(frame, getCheckedSize(frame));
+        int expectedChecksum = frame.getInt(FrameFormat.CHECKSUM_INDEX);
+        if (actualChecksum != expectedChecksum) {
+            throw createCorruptionError("checksum is %08x, expected %08x".formatted(actualChecksum, expectedChecksum));
+        }
+    }
+
+    /** Opens {@code frame} and decodes all its rows. */
+    public Batch decode(Buffer frame) {
+        return decodeRange(0, open(frame));
+    }
+
+    /** Makes {@code frame} the source of {@link #decodeRange}, and returns its row count. It verifies no checksum. */
+    public int open(Buffer frame) {
+        frameRowCount = 0;
+        FrameReader reader = new FrameReader(frame.slice(0, getCheckedSize(frame)));
+        int rowCount = getRowCount(frame);
+        readField(frame, FrameFormat.COLUMN_COUNT_INDEX, "column count", columns.size(), columns.size());
+        for (ColumnDecoder column : columns) {
+            column.open(reader, rowCount);
+        }
+        reader.checkEnd();
+        frameRowCount = rowCount;
+        return rowCount;
+    }
+
+    /**
+     * Returns rows of the open frame, valid until the next call. Strings are flat and point into the frame, which must
+     * outlive them. A range that starts where the last one ended costs only its own rows.
+     */
+    public Batch decodeRange(int firstRow, int rowCount) {
+        Objects.checkFromIndexSize(firstRow, rowCount, frameRowCount);
+        List<Vector> vectors = new ArrayList<>(columns.size());
+        for (ColumnDecoder column : columns) {
+            vectors.add(column.decode(firstRow, rowCount));
+        }
+        return new Batch(rowCount, vectors);
+    }
+
+    private static int getCheckedSize(Buffer frame) {
+        int size = getFrameSize(frame);
+        if (size > frame.size()) {
+            throw createCorruptionError("size is " + size + ", but only " + frame.size() + " bytes are present");
+        }
+        return size;
+    }
+
+    private static int readField(Buffer header, int fieldIndex, String name, int minimum, int maximum) {
+        if (header.size() < HEADER_SIZE) {
+            throw createCorruptionError("the header has only " + header.size() + " of " + HEADER_SIZE + " bytes");
+        }
+        int value = header.getInt(fieldIndex);
+        if (value < minimum || value > maximum) {
+            throw createCorruptionError(name + " is " + value + ", expected " + minimum + " to " + maximum);
+        }
+        return value;
+    }
+}

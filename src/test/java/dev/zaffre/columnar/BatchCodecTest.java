@@ -1,0 +1,133 @@
+package dev.zaffre.columnar;
+
+import static dev.zaffre.testing.RandomRows.ALL_TYPES;
+import static dev.zaffre.testing.RandomRows.generateRows;
+import static dev.zaffre.testing.RandomRows.toComparable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.testing.OperatorHarness;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class BatchCodecTest {
+    private final OperatorHarness harness = new OperatorHarness(4096);
+    private final MemoryContext memory = harness.getFragment().memory();
+    private final BatchEncoder encoder = new BatchEncoder(memory);
+    private final Random random = new Random(1);
+
+    @AfterEach
+    void closeHarness() {
+        harness.close();
+    }
+
+    @Test
+    void anyRangeDecodesToTheEncodedRows() {
+        BatchDecoder decoder = new BatchDecoder(ALL_TYPES, memory);
+        for (int iteration = 0; iteration < 300; iteration++) {
+            List<List<Object>> rows = generateRows(random, ALL_TYPES, random.nextInt(1 << random.nextInt(10)));
+            Buffer frame = encode(createBatch(rows));
+            BatchDecoder.verifyChecksum(frame);
+            assertThat(decoder.open(frame)).isEqualTo(rows.size());
+            int endRow = 0;
+            for (int range = 0; range < 4; range++) {
+                int firstRow = random.nextBoolean() ? endRow : random.nextInt(rows.size() + 1);
+                endRow = random.nextInt(firstRow, rows.size() + 1);
+                assertThat(readRows(decoder.decodeRange(firstRow, endRow - firstRow)))
+                        .isEqualTo(toComparable(rows.subList(firstRow, endRow)));
+            }
+        }
+    }
+
+    @Test
+    void aFrameWithoutColumnsKeepsItsRowCount() {
+        Buffer frame = encode(new Batch(BatchEncoder.MAX_ROW_COUNT, List.of()));
+        assertThat(new BatchDecoder(List.of(), memory).decode(frame).rowCount()).isEqualTo(BatchEncoder.MAX_ROW_COUNT);
+    }
+
+    @Test
+    void valuesOfANarrowRangeTakeOneByteEach() {
+        List<List<Object>> rows = IntStream.range(0, 10_000)
+                .mapToObj(row -> List.<Object>of((1L << 50) + row % 200, BigDecimal.valueOf(row % 200 - 100, 2), 5L))
+                .toList();
+        Batch batch = harness.createBatch(List.of(Type.BIGINT, Type.decimal(38, 2), Type.INTEGER), rows);
+        assertThat(encode(batch).size()).isBetween(20_000L, 20_100L);
+    }
+
+    @Test
+    void everyDamagedByteIsDetectedAndNoneCrashesTheDecoder() {
+        BatchDecoder decoder = new BatchDecoder(ALL_TYPES, memory);
+        for (int iteration = 0; iteration < 5; iteration++) {
+            Buffer frame = encode(createBatch(generateRows(random, ALL_TYPES, 9)));
+            for (int index = 0; index < frame.size(); index++) {
+                byte original = frame.getByte(index);
+                frame.setByte(index, (byte) (original ^ random.nextInt(1, 256)));
+                assertCorrupt(() -> BatchDecoder.verifyChecksum(frame));
+                try {
+                    assertStringsLieWithin(decoder.decode(frame), frame);
+                } catch (ZaffreException e) {
+                    assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT);
+                }
+                frame.setByte(index, original);
+                Buffer truncatedFrame = frame.slice(0, index);
+                assertCorrupt(() -> decoder.open(truncatedFrame));
+            }
+        }
+    }
+
+    private static void assertCorrupt(Runnable action) {
+        assertThatThrownBy(action::run)
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT));
+    }
+
+    private static void assertStringsLieWithin(Batch batch, Buffer frame) {
+        Vector column = batch.getColumn(ALL_TYPES.indexOf(Type.VARCHAR));
+        for (int row = 0; row < batch.rowCount(); row++) {
+            long lastAddress = frame.address() + frame.size() - Strings.READ_AHEAD - column.getStringLength(row);
+            assertThat(column.getStringAddress(row)).isBetween(frame.address(), lastAddress);
+        }
+    }
+
+    private Batch createBatch(List<List<Object>> rows) {
+        List<Vector> columns = harness.createBatch(ALL_TYPES, rows).columns().stream()
+                .map(column -> column.getLayout() == Layout.STRING && random.nextBoolean()
+                        ? encodeDictionary(column, rows.size())
+                        : column)
+                .toList();
+        return new Batch(rows.size(), columns);
+    }
+
+    private Vector encodeDictionary(Vector column, int rowCount) {
+        Dictionary dictionary = new Dictionary(memory, rowCount + 1, Long.MAX_VALUE);
+        Buffer codes = memory.allocate(8L * rowCount);
+        for (int row = rowCount - 1; row >= 0; row--) {
+            codes.setLong(row, dictionary.intern(column.getStringAddress(row), column.getStringLength(row)));
+        }
+        return new Vector(column.type(), codes, column.nulls(), dictionary);
+    }
+
+    /** Encodes {@code batch}, and checks that the bytes after the upper bound are untouched. */
+    private Buffer encode(Batch batch) {
+        long maxSize = BatchEncoder.getMaxEncodedSize(batch);
+        Buffer target = memory.allocate(maxSize + 8);
+        target.fill((byte) -1);
+        int size = encoder.encode(batch, target.slice(0, maxSize));
+        assertThat(target.slice(maxSize, 8).getLong(0)).isEqualTo(-1);
+        return target.slice(0, size);
+    }
+
+    private static List<List<Object>> readRows(Batch batch) {
+        return toComparable(IntStream.range(0, batch.rowCount())
+                .mapToObj(row -> JavaValues.getRow(batch, row))
+                .toList());
+    }
+}
