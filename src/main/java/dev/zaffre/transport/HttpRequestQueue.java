@@ -1,0 +1,60 @@
+package dev.zaffre.transport;
+
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Passes a connection's requests on one at a time, so that responses to pipelined requests stay in order. The socket is
+ * read meanwhile, which detects a client that disconnects while it waits.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Promises and the pipeline report failures.
+final class HttpRequestQueue extends ChannelDuplexHandler {
+    private static final int MAX_QUEUED_REQUESTS = 16;
+
+    private final Queue<FullHttpRequest> requests = new ArrayDeque<>();
+    private boolean isResponsePending;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object request) {
+        requests.add((FullHttpRequest) request);
+        dispatchRequest(context);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object part, ChannelPromise promise) {
+        context.write(part, promise);
+        if (part instanceof LastHttpContent) {
+            isResponsePending = false;
+            if (!requests.isEmpty()) {
+                context.executor().execute(() -> dispatchRequest(context));
+            }
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        context.fireChannelWritabilityChanged();
+        if (!requests.isEmpty()) {
+            context.executor().execute(() -> dispatchRequest(context));
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        requests.forEach(FullHttpRequest::release);
+        requests.clear();
+    }
+
+    private void dispatchRequest(ChannelHandlerContext context) {
+        if (!isResponsePending && !requests.isEmpty() && context.channel().isWritable()) {
+            isResponsePending = true;
+            context.fireChannelRead(requests.remove());
+        }
+        context.channel().config().setAutoRead(requests.size() < MAX_QUEUED_REQUESTS);
+    }
+}

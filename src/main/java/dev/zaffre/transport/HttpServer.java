@@ -1,0 +1,148 @@
+package dev.zaffre.transport;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetSocketAddress;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's HTTP/1.1 server, with event loops of its own. It serves {@code GET /metrics} and {@code GET /health}. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+public final class HttpServer implements AutoCloseable {
+    public static final int MAX_REQUEST_BYTE_COUNT = 4 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
+    private static final String METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    record Health(boolean ready) {}
+
+    private final Metrics metrics;
+    private final BooleanSupplier isReady;
+    private final HttpHandler handler;
+    private final Listener listener;
+    private final String url;
+
+    /** Starts a server with one thread, for metrics and health alone. */
+    public HttpServer(NodeOptions options, Metrics metrics, BooleanSupplier isReady) {
+        this(
+                options,
+                metrics,
+                isReady,
+                1,
+                (request, channel) -> channel.writeAndFlush(HttpResponses.createNotFound(request.uri())));
+    }
+
+    /** Starts a server that passes all other requests to {@code handler}. */
+    public HttpServer(
+            NodeOptions options, Metrics metrics, BooleanSupplier isReady, int threadCount, HttpHandler handler) {
+        this.metrics = metrics;
+        this.isReady = isReady;
+        this.handler = handler;
+        InetSocketAddress bindAddress = new InetSocketAddress(options.bindHost(), options.httpPort());
+        listener = new Listener("http", bindAddress, threadCount, this::initializeChannel);
+        url = "http://" + options.advertisedHost() + ":" + listener.getPort();
+        listener.startAccepting();
+    }
+
+    public String getUrl() {
+        return url;
+    }
+
+    @Override
+    public void close() {
+        listener.close();
+    }
+
+    private void initializeChannel(Channel channel) {
+        channel.pipeline()
+                .addLast(new HttpServerCodec(), new HttpServerKeepAliveHandler(), new RequestAggregator())
+                .addLast(new HttpRequestQueue(), new Router());
+    }
+
+    private void routeRequest(FullHttpRequest request, Channel channel) {
+        String path = request.method().equals(HttpMethod.GET) ? new QueryStringDecoder(request.uri()).rawPath() : "";
+        switch (path) {
+            case "/metrics" ->
+                channel.writeAndFlush(HttpResponses.createResponse(
+                        HttpResponseStatus.OK, METRICS_CONTENT_TYPE, metrics.formatText()));
+            case "/health" -> {
+                Health health = new Health(isReady.getAsBoolean());
+                channel.writeAndFlush(HttpResponses.createJson(
+                        health.ready() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, health));
+            }
+            default -> handler.handleRequest(request, channel);
+        }
+    }
+
+    private final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            if (request.decoderResult().isFailure()) {
+                String message =
+                        "Malformed HTTP request: " + request.decoderResult().cause();
+                context.writeAndFlush(
+                                HttpResponses.createError(new ZaffreException(ErrorCode.INVALID_REQUEST, message)))
+                        .addListener(ChannelFutureListener.CLOSE);
+                return;
+            }
+            try {
+                routeRequest(request, context.channel());
+            } catch (RuntimeException e) {
+                if (ZaffreException.from(e).getCode() == ErrorCode.INTERNAL_ERROR) {
+                    LOGGER.error("{} {} failed", request.method(), request.uri(), e);
+                }
+                context.writeAndFlush(HttpResponses.createError(e));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOGGER.debug(
+                    "Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
+            context.close();
+        }
+    }
+
+    /** Refuses an oversized request with the JSON error body, and discards its content. */
+    private static final class RequestAggregator extends HttpObjectAggregator {
+        RequestAggregator() {
+            super(MAX_REQUEST_BYTE_COUNT);
+        }
+
+        @Override
+        protected @Nullable Object newContinueResponse(HttpMessage request, int maxLength, ChannelPipeline pipeline) {
+            boolean isOversized = HttpUtil.getContentLength(request, 0L) > maxLength;
+            return isOversized ? null : super.newContinueResponse(request, maxLength, pipeline);
+        }
+
+        @Override
+        protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage request) {
+            FullHttpResponse response = HttpResponses.createError(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    ErrorCode.INVALID_REQUEST,
+                    "The request body exceeds the limit of " + MAX_REQUEST_BYTE_COUNT + " bytes");
+            // A client that waits for 100 Continue never sends the body that the decoder now expects.
+            HttpUtil.setKeepAlive(response, !HttpUtil.is100ContinueExpected(request));
+            context.writeAndFlush(response);
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package dev.zaffre.transport;
+
+/**
+ * A one-way message.
+ *
+ * @param name identifies the type on the wire, such as {@code exchange.batch}
+ * @param headerClass a record that {@code Json.BINARY} can encode
+ */
+public record MessageType<H>(String name, Class<H> headerClass) {}

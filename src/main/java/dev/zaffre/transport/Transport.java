@@ -1,0 +1,180 @@
+package dev.zaffre.transport;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiFunction;
+
+/**
+ * The internal RPC endpoint of a node. Construct it, which binds the port, register the handlers, then call {@link
+ * #start} to accept connections. See {@link Connection} for ordering and payload ownership.
+ */
+public final class Transport implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(64 << 10, 192 << 10);
+
+    private final NodeOptions options;
+    private final Peer self;
+    private final int sendBufferSize;
+    private final Dispatcher dispatcher;
+    private final Map<NodeAddress, Connection> outboundConnections = new ConcurrentHashMap<>();
+    private final Set<Connection> openConnections = ConcurrentHashMap.newKeySet();
+    private final Listener listener;
+    private final NodeAddress address;
+    private volatile boolean isClosed;
+
+    public Transport(NodeOptions options, Metrics metrics) {
+        InetSocketAddress bindAddress = new InetSocketAddress(options.bindHost(), options.rpcPort());
+        boolean hasSecret = options.secret() != null && !options.secret().isEmpty();
+        if (!hasSecret
+                && !bindAddress.isUnresolved()
+                && !bindAddress.getAddress().isLoopbackAddress()) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "A secret is required to bind " + options.bindHost() + ", which is not a loopback address");
+        }
+        this.options = options;
+        self = new Peer(options.nodeId(), Handshake.createIncarnation());
+        sendBufferSize = Math.clamp(options.configuration().get(TransportSettings.SEND_BUFFER), 0, 1 << 30);
+        dispatcher = new Dispatcher(metrics);
+        metrics.registerGauge("zaffre_transport_connections", "Open internal connections.", openConnections::size);
+        int threadCount = options.configuration().get(TransportSettings.THREADS);
+        listener = new Listener("rpc", bindAddress, threadCount, this::acceptSocket);
+        address = new NodeAddress(options.advertisedHost(), listener.getPort());
+    }
+
+    /** Starts accepting connections, so that no message arrives before its handler. Connecting works without it. */
+    public void start() {
+        listener.startAccepting();
+    }
+
+    /** Returns the address that other nodes connect to. */
+    public NodeAddress getAddress() {
+        return address;
+    }
+
+    /** Returns the identity that other nodes see. */
+    public Peer getSelf() {
+        return self;
+    }
+
+    /** Returns the event loops, for timers and short tasks that do not block. */
+    public ScheduledExecutorService getScheduler() {
+        return listener.getEventLoops();
+    }
+
+    public <H> void registerHandler(MessageType<H> type, MessageHandler<H> handler) {
+        dispatcher.registerHandler(type, handler);
+    }
+
+    public <H, R> void registerHandler(RequestType<H, R> type, RequestHandler<H, R> handler) {
+        dispatcher.registerHandler(type, handler);
+    }
+
+    /** Registers a handler that answers at once, without payloads. */
+    public <H, R> void registerSyncHandler(RequestType<H, R> type, BiFunction<Connection, H, R> handler) {
+        registerHandler(
+                type,
+                (connection, header, _) ->
+                        CompletableFuture.completedFuture(Response.of(handler.apply(connection, header))));
+    }
+
+    /**
+     * Returns the open connection to {@code remoteAddress}, or starts a new one, without blocking. Messages queue while
+     * it connects; if that fails, it closes.
+     */
+    public Connection connect(NodeAddress remoteAddress) {
+        Connection cached = outboundConnections.get(remoteAddress);
+        if (cached != null && cached.isOpen()) {
+            return cached;
+        }
+        return outboundConnections.compute(remoteAddress, (_, current) -> {
+            if (current != null && current.isOpen()) {
+                return current;
+            }
+            return remoteAddress.equals(address) ? connectLocally() : connectSocket(remoteAddress);
+        });
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        openConnections.forEach(connection -> connection.close("the transport is closed"));
+        listener.close();
+    }
+
+    private Connection connectLocally() {
+        EventLoop eventLoop = listener.getEventLoops().next();
+        CompletableFuture<Connection> acceptingEnd = new CompletableFuture<>();
+        Connection initiatingEnd = new Connection("local", eventLoop, new LocalLink(acceptingEnd::join), dispatcher);
+        acceptingEnd.complete(new Connection("local", eventLoop, new LocalLink(() -> initiatingEnd), dispatcher));
+        initiatingEnd.setPeer(self);
+        acceptingEnd.join().setPeer(self);
+        return trackConnection(initiatingEnd);
+    }
+
+    private Connection connectSocket(NodeAddress remoteAddress) {
+        EventLoop eventLoop = listener.getEventLoops().next();
+        SocketLink link = new SocketLink(eventLoop);
+        Connection connection = trackConnection(new Connection(remoteAddress.toString(), eventLoop, link, dispatcher));
+        Bootstrap bootstrap = new Bootstrap()
+                .group(eventLoop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.ALLOCATOR, Payloads.ALLOCATOR)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(Listener.createInitializer(channel -> initializeSocket(channel, connection, link, true)));
+        if (connection.isOpen()) {
+            // Name resolution blocks, so it runs on neither the caller's thread nor an event loop.
+            Thread.ofVirtual()
+                    .start(() -> bootstrap
+                            .connect(new InetSocketAddress(remoteAddress.host(), remoteAddress.port()))
+                            .addListener(result -> {
+                                if (!result.isSuccess()) {
+                                    connection.close(result.cause().toString());
+                                }
+                            }));
+        }
+        return connection;
+    }
+
+    private void acceptSocket(Channel channel) {
+        SocketLink link = new SocketLink(channel.eventLoop());
+        Connection connection =
+                new Connection(String.valueOf(channel.remoteAddress()), channel.eventLoop(), link, dispatcher);
+        initializeSocket(channel, trackConnection(connection), link, false);
+    }
+
+    private void initializeSocket(Channel channel, Connection connection, SocketLink link, boolean isInitiator) {
+        channel.config()
+                .setWriteBufferWaterMark(WATER_MARK)
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, 256 << 10));
+        if (sendBufferSize > 0) {
+            channel.config().setOption(ChannelOption.SO_SNDBUF, sendBufferSize);
+        }
+        new SocketHandler(connection, link, new Handshake(self, options.secret(), isInitiator)).addToPipeline(channel);
+    }
+
+    private Connection trackConnection(Connection connection) {
+        openConnections.add(connection);
+        connection.addCloseListener(() -> openConnections.remove(connection));
+        if (isClosed) {
+            connection.close("the transport is closed");
+        }
+        return connection;
+    }
+}
