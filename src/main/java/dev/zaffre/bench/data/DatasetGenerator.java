@@ -1,0 +1,116 @@
+package dev.zaffre.bench.data;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+
+/**
+ * Writes one shard of a retail dataset as Parquet. The bytes depend only on the spec and the shard.
+ *
+ * <p>Each day of {@code sales} is cut into stripes. A file holds one stripe of each day of a period, and the files of a
+ * period have consecutive names, so round-robin placement spreads every day over several workers. Row groups end at
+ * day boundaries, so that statistics prune by date exactly.
+ */
+public final class DatasetGenerator {
+    private static final int ROW_GROUP_ROW_COUNT = 65_536;
+    private static final int ROW_GROUPS_PER_FILE = 10;
+    private static final int MAXIMUM_DAYS_PER_ROW_GROUP = 16;
+    /** An unsharded day has a multiple of this many stripes, which suits the default cluster of three workers. */
+    private static final int STRIPE_COUNT_FACTOR = 3;
+
+    private final Dataset dataset;
+    private final Shard shard;
+
+    public DatasetGenerator(DatasetSpec spec, Shard shard) {
+        this.dataset = Dataset.create(spec);
+        this.shard = shard;
+    }
+
+    /** Writes one subdirectory of {@code outputDirectory} for each table, and returns the bytes written. */
+    public long generate(Path outputDirectory, int threadCount) throws IOException {
+        requireCompatibleDirectory(outputDirectory);
+        dataset.spec().write(Files.createDirectories(outputDirectory));
+        List<GeneratedFile> files = new ArrayList<>();
+        files.addAll(planDimension(
+                GeneratedTable.ofProducts(dataset.products()), dataset.spec().productCount()));
+        files.addAll(planDimension(
+                GeneratedTable.ofCustomers(dataset.customers()), dataset.spec().customerCount()));
+        files.addAll(planDimension(GeneratedTable.ofStores(dataset.stores()), Stores.COUNT));
+        files.addAll(planSales());
+        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+            List<CompletableFuture<Long>> fileSizes = files.stream()
+                    .map(file -> CompletableFuture.supplyAsync(() -> writeFile(file, outputDirectory), executor))
+                    .toList();
+            return fileSizes.stream().mapToLong(CompletableFuture::join).sum();
+        }
+    }
+
+    /** Files of another dataset would mix with the new ones; other shards of the same dataset may share a directory. */
+    private void requireCompatibleDirectory(Path outputDirectory) throws IOException {
+        if (DatasetSpec.isRecordedIn(outputDirectory)
+                && !DatasetSpec.read(outputDirectory).equals(dataset.spec())) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    outputDirectory + " holds a different dataset, " + DatasetSpec.read(outputDirectory)
+                            + ". Delete it or choose another output directory.");
+        }
+    }
+
+    private static long writeFile(GeneratedFile file, Path outputDirectory) {
+        try {
+            return file.write(outputDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private List<GeneratedFile> planDimension(GeneratedTable table, int rowCount) {
+        RowRange rows = new RowRange(0, rowCount).slice(shard.index(), shard.count());
+        int fileCount = (int) Math.max(1, Math.ceilDiv(rows.getRowCount(), ROW_GROUP_ROW_COUNT * ROW_GROUPS_PER_FILE));
+        return IntStream.range(0, fileCount)
+                .mapToObj(index -> new GeneratedFile(
+                        table,
+                        "part-%05d-%05d".formatted(shard.index(), index),
+                        List.of(rows.slice(index, fileCount)),
+                        ROW_GROUP_ROW_COUNT))
+                .toList();
+    }
+
+    private List<GeneratedFile> planSales() {
+        long rowsPerDay = Math.ceilDiv(dataset.spec().saleCount(), (long) Sales.DAY_COUNT * shard.count());
+        int stripeFactor = shard.count() == 1 ? STRIPE_COUNT_FACTOR : 1;
+        int stripeCount = stripeFactor * (int) Math.ceilDiv(rowsPerDay, ROW_GROUP_ROW_COUNT * stripeFactor);
+        int daysPerRowGroup =
+                Math.clamp(ROW_GROUP_ROW_COUNT / Math.ceilDiv(rowsPerDay, stripeCount), 1, MAXIMUM_DAYS_PER_ROW_GROUP);
+        int daysPerFile = daysPerRowGroup * ROW_GROUPS_PER_FILE;
+        GeneratedTable table = GeneratedTable.ofSales(dataset.sales());
+        List<GeneratedFile> files = new ArrayList<>();
+        for (int firstDay = 0; firstDay < Sales.DAY_COUNT; firstDay += daysPerFile) {
+            for (int stripe = 0; stripe < stripeCount; stripe++) {
+                List<RowRange> ranges = getStripes(firstDay, daysPerFile, stripe, stripeCount);
+                String name = "%s-%05d-%03d".formatted(Sales.FIRST_DATE.plusDays(firstDay), shard.index(), stripe);
+                int rowGroupRowCount = (int) Math.max(1, ranges.getFirst().getRowCount()) * daysPerRowGroup;
+                files.add(new GeneratedFile(table, name, ranges, rowGroupRowCount));
+            }
+        }
+        return files;
+    }
+
+    private List<RowRange> getStripes(int firstDay, int dayCount, int stripe, int stripeCount) {
+        return IntStream.range(firstDay, Math.min(Sales.DAY_COUNT, firstDay + dayCount))
+                .mapToObj(day -> dataset.sales()
+                        .getRows(day, 1)
+                        .slice(shard.index(), shard.count())
+                        .slice(stripe, stripeCount))
+                .toList();
+    }
+}

@@ -1,0 +1,92 @@
+package dev.zaffre.bench.data;
+
+import java.util.Locale;
+
+/** The rows of {@code product}, as functions of the row index. Money is in cents. */
+public final class Products {
+    public static final int BRAND_COUNT = 5000;
+    public static final int CATEGORY_COUNT = 40;
+    public static final int SUBCATEGORY_COUNT = 400;
+    public static final int MINIMUM_COST = 50;
+    public static final int MAXIMUM_COST = 20_000;
+
+    private static final int DESCRIPTION_LENGTH = 146;
+    private static final long MODEL_CODE_COUNT = 36L * 36 * 36 * 36 * 36 * 36;
+    private static final String[] ADJECTIVES =
+            splitWords("compact classic deluxe foldable heavy light modern portable rugged slim smart soft vintage");
+    private static final String[] MATERIALS =
+            splitWords("bamboo canvas ceramic copper cotton glass granite leather linen oak rubber steel wool");
+    private static final String[] NOUNS = splitWords("backpack basket blanket bottle chair clock desk drill glove "
+            + "hammer jacket kettle lamp mirror mug pan pillow rack shelf speaker table tent towel vase");
+    private static final String[] DESCRIPTION_WORDS = splitWords("a and assembly available balanced built care clean "
+            + "colors comfortable daily design durable easy edges every family finish fits for from gift grip handle "
+            + "home in includes indoor kitchen lasting made materials of office outdoor parts practical quality "
+            + "recycled reinforced resistant safe season several simple sizes stable storage surface tested the to "
+            + "travel use warranty washable water weight with without year");
+
+    private final SparseKeys keys;
+    private final RandomField adjective;
+    private final RandomField material;
+    private final RandomField noun;
+    private final RandomField modelCode;
+    private final RandomField brand;
+    private final RandomField subcategory;
+    private final RandomField description;
+    private final RandomField unitCost;
+
+    Products(long seed) {
+        keys = new SparseKeys(seed, "product_id");
+        adjective = new RandomField(seed, "adjective");
+        material = new RandomField(seed, "material");
+        noun = new RandomField(seed, "noun");
+        modelCode = new RandomField(seed, "model_code");
+        brand = new RandomField(seed, "brand");
+        subcategory = new RandomField(seed, "subcategory");
+        description = new RandomField(seed, "description");
+        unitCost = new RandomField(seed, "unit_cost");
+    }
+
+    public long getId(long row) {
+        return keys.getKey(row);
+    }
+
+    public String getSku(long row) {
+        return "SKU-" + (100_000_000_000L + getId(row));
+    }
+
+    /** Returns three lowercase words and a model code of up to six digits and capitals. */
+    public String getName(long row) {
+        String code = Long.toString(Long.remainderUnsigned(modelCode.getLong(row), MODEL_CODE_COUNT), 36);
+        return adjective.getElement(row, ADJECTIVES) + " " + material.getElement(row, MATERIALS) + " "
+                + noun.getElement(row, NOUNS) + " " + code.toUpperCase(Locale.ROOT);
+    }
+
+    public String getBrand(long row) {
+        return "brand_" + brand.getInt(row, BRAND_COUNT);
+    }
+
+    public String getCategory(long row) {
+        return "category_" + subcategory.getInt(row, SUBCATEGORY_COUNT) / (SUBCATEGORY_COUNT / CATEGORY_COUNT);
+    }
+
+    public String getSubcategory(long row) {
+        return "subcategory_" + subcategory.getInt(row, SUBCATEGORY_COUNT);
+    }
+
+    String getDescription(long row) {
+        StringBuilder text = new StringBuilder(DESCRIPTION_LENGTH + 16);
+        for (long wordIndex = row * DESCRIPTION_LENGTH; text.length() < DESCRIPTION_LENGTH; wordIndex++) {
+            text.append(description.getElement(wordIndex, DESCRIPTION_WORDS)).append(' ');
+        }
+        text.setCharAt(text.length() - 1, '.');
+        return text.toString();
+    }
+
+    public long getUnitCost(long row) {
+        return MINIMUM_COST + (long) unitCost.getInt(row, MAXIMUM_COST - MINIMUM_COST);
+    }
+
+    private static String[] splitWords(String text) {
+        return text.split(" ", -1);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.zaffre.bench.data;
+
+/**
+ * A Zipf-like distribution over [0, size): rank r has a weight near 1 / (r + rankOffset), and the ranks are scattered
+ * over the range. It uses StrictMath, so that every machine generates the same rows.
+ */
+final class SkewedDistribution {
+    /** A prime above every size, so that multiplying by it permutes the range. */
+    private static final long SCATTER_MULTIPLIER = 2_654_435_761L;
+
+    private final int size;
+    private final int rankOffset;
+    private final double logRange;
+
+    SkewedDistribution(int size, int rankOffset) {
+        this.size = size;
+        this.rankOffset = rankOffset;
+        this.logRange = StrictMath.log1p((double) size / rankOffset);
+    }
+
+    /** Maps a uniform {@code fraction} in [0, 1) to an index. */
+    int selectIndex(double fraction) {
+        long rank = (long) (rankOffset * (StrictMath.exp(fraction * logRange) - 1));
+        return (int) (rank * SCATTER_MULTIPLIER % size);
+    }
+}

@@ -1,0 +1,25 @@
+package dev.zaffre.cli;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+
+/** Checks of command-line arguments. */
+final class Arguments {
+    private Arguments() {}
+
+    static void requireRange(String option, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw createError(option + " must be from " + minimum + " to " + maximum + ", but is " + value);
+        }
+    }
+
+    static void requirePositive(String option, long value) {
+        if (value < 1) {
+            throw createError(option + " must be positive, but is " + value);
+        }
+    }
+
+    static ZaffreException createError(String message) {
+        return new ZaffreException(ErrorCode.INVALID_CONFIGURATION, message);
+    }
+}

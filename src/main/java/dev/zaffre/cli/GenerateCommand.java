@@ -1,0 +1,63 @@
+package dev.zaffre.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.zaffre.bench.data.DatasetGenerator;
+import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.data.Preset;
+import dev.zaffre.bench.data.Shard;
+import dev.zaffre.common.Units;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "generate", description = "Write the retail dataset as Parquet.", showDefaultValues = true)
+final class GenerateCommand implements Callable<Integer> {
+    @Option(names = "--preset", paramLabel = "small|host", description = "Dataset size.")
+    Preset preset = Preset.SMALL;
+
+    @Option(names = "--output", required = true, paramLabel = "DIR", description = "Gets one subdirectory per table.")
+    Path outputDirectory;
+
+    @Option(names = "--seed", paramLabel = "N", description = "The same seed gives the same files.")
+    long seed = 1;
+
+    @Option(names = "--shard", paramLabel = "I/N", description = "Write only part I of N, counted from 0.")
+    Shard shard = Shard.WHOLE;
+
+    @Option(names = "--sales-rows", paramLabel = "N", description = "Sales in all shards together.")
+    @Nullable
+    Long saleCount;
+
+    @Option(names = "--product-rows", paramLabel = "N", description = "Products in all shards together.")
+    @Nullable
+    Integer productCount;
+
+    @Option(names = "--customer-rows", paramLabel = "N", description = "Customers in all shards together.")
+    @Nullable
+    Integer customerCount;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Files written at once.")
+    int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Override
+    public Integer call() throws IOException {
+        Arguments.requirePositive("--threads", threadCount);
+        DatasetSpec defaults = preset.createSpec(seed);
+        DatasetSpec spec = new DatasetSpec(
+                seed,
+                requireNonNullElse(saleCount, defaults.saleCount()),
+                requireNonNullElse(productCount, defaults.productCount()),
+                requireNonNullElse(customerCount, defaults.customerCount()));
+        long startNanos = System.nanoTime();
+        long byteCount = new DatasetGenerator(spec, shard).generate(outputDirectory, threadCount);
+        System.out.printf(
+                "Wrote %s to %s in %.1f s%n",
+                Units.formatSize(byteCount), outputDirectory, (System.nanoTime() - startNanos) / 1e9);
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,87 @@
+package dev.zaffre.cli;
+
+import dev.zaffre.bench.data.Shard;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The {@code zaffre} command. It exits with 1 when a command fails and with 2 when the arguments are invalid. */
+@Command(
+        name = "zaffre",
+        description = "The execution layer of a distributed SQL engine.",
+        subcommands = {GenerateCommand.class})
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean isHelpRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .registerConverter(Duration.class, createConverter(Units::parseDuration))
+                .registerConverter(NodeAddress.class, createConverter(NodeAddress::parse))
+                .registerConverter(Shard.class, createConverter(Shard::parse))
+                .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+                .setExecutionExceptionHandler((exception, commandLine, _) -> reportFailure(exception, commandLine));
+    }
+
+    private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException | ZaffreException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        };
+    }
+
+    private static int reportUsageError(ParameterException exception) {
+        CommandLine command = exception.getCommandLine();
+        String commandName = command.getCommandSpec().qualifiedName();
+        command.getErr().printf("error: %s (see '%s --help')%n", exception.getMessage(), commandName);
+        return ExitCode.USAGE;
+    }
+
+    /** Prints one line for bad input or a failure of the environment, and a stack trace only for a defect. */
+    private static int reportFailure(Throwable failure, CommandLine command) {
+        boolean isWrapper = failure instanceof CompletionException
+                || failure instanceof ExecutionException
+                || failure instanceof UncheckedIOException;
+        if (isWrapper && failure.getCause() != null) {
+            return reportFailure(failure.getCause(), command);
+        }
+        if (failure instanceof FileSystemException) {
+            // The message of these exceptions is only the path.
+            command.getErr().printf("error: %s: %s%n", failure.getClass().getSimpleName(), failure.getMessage());
+        } else if (failure instanceof ZaffreException || failure instanceof IOException) {
+            command.getErr().println("error: " + failure.getMessage());
+        } else {
+            failure.printStackTrace(command.getErr());
+        }
+        return ExitCode.SOFTWARE;
+    }
+}
