@@ -1,0 +1,34 @@
+package dev.zaffre.spool;
+
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The producer's side of a query's result. No method blocks. One task at a time calls {@link #append}; the other methods
+ * may be called from any thread. Once the result has failed or been cancelled, calls are ignored.
+ */
+public interface ResultWriter {
+    /** Copies the frame of {@code BatchEncoder} at the start of {@code frame}. Check {@link #getBlocker} afterwards. */
+    void append(Buffer frame);
+
+    /**
+     * Returns null if the spool accepts another frame, or else a future that completes when it may. The future never
+     * fails, and also completes when the result is reset, fails or is cancelled.
+     */
+    @Nullable
+    CompletableFuture<?> getBlocker();
+
+    /** Ends the result, also while blocked. The query is SPOOLED as soon as the last frame has its space. */
+    void finish();
+
+    /** Fails the query and frees its rows. It is ignored after {@link #finish}. */
+    void fail(ZaffreException failure);
+
+    /**
+     * Atomically discards all rows, so that another attempt can append from the first row. Returns false, and changes
+     * nothing, if a row has been or is being delivered, or the result has ended. The old attempt must not append again.
+     */
+    boolean tryReset();
+}
