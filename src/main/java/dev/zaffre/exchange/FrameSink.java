@@ -1,0 +1,26 @@
+package dev.zaffre.exchange;
+
+import dev.zaffre.memory.Buffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Where one task writes its encoded output for one consumer. No method waits. */
+public interface FrameSink {
+    /** Returns the preferred size of the next frame, in decoded bytes. */
+    int getFrameSize();
+
+    /** Takes a copy of {@code frame}. It accepts frames at any time; the writer pauses as {@link #flush} tells it. */
+    void write(Buffer frame, FrameTag tag);
+
+    /** Ends the output, and reports how many splits it accounts for. */
+    void finish(long splitCount);
+
+    /**
+     * Passes on what it can, and returns the future after which to call again if the writer must pause. After
+     * {@link #finish}, an absent result means that everything has been passed on.
+     */
+    @Nullable
+    CompletableFuture<?> flush();
+
+    default void close() {}
+}
