@@ -1,0 +1,54 @@
+package dev.zaffre.exchange;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.execution.SourceOperator;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The only operator of a task that passes frames on without decoding them. */
+public final class ForwardOperator implements SourceOperator {
+    private final InboundStreams streams;
+    private final FrameCursor cursor;
+    private final FrameSink sink;
+    private @Nullable CompletableFuture<?> sinkBlocker;
+    private boolean sinkFinished;
+
+    public ForwardOperator(InboundStreams streams, InputOrder order, FrameSink sink) {
+        this.streams = streams;
+        this.cursor = streams.openAll(order);
+        this.sink = sink;
+    }
+
+    @Override
+    public @Nullable Batch getOutput() {
+        if (sinkBlocker == null) {
+            Frame frame = cursor.poll();
+            if (frame != null) {
+                sink.write(frame.bytes(), frame.tag());
+                cursor.releaseFrame();
+            }
+            if (cursor.isFinished()) {
+                sink.finish(streams.getSplitCount());
+                sinkFinished = true;
+            }
+        }
+        sinkBlocker = sink.flush();
+        return null;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return sinkFinished && sinkBlocker == null;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlocker() {
+        return sinkBlocker != null ? sinkBlocker : cursor.getBlocker();
+    }
+
+    @Override
+    public void close() {
+        cursor.releaseFrame();
+        sink.close();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.zaffre.exchange;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the rows for each of a task's sinks, and writes them as frames of the size that the sink prefers. */
+final class FrameAssembler {
+    private static final int MAX_FRAME_ROW_COUNT = 16_384;
+    private static final int MIN_FRAME_SIZE = 8 << 10;
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+    private final List<FrameSink> sinks;
+    private final List<BatchBuilder> builders = new ArrayList<>();
+    private final MemoryContext memory;
+    private final BatchEncoder encoder;
+    private final @Nullable RowHasher hasher;
+    private final long maxFrameSize;
+    private Buffer frameBytes = Buffer.EMPTY;
+    private int sourceId = Batch.NO_SOURCE;
+
+    FrameAssembler(List<Type> types, List<FrameSink> sinks, boolean hashesRows, MemoryContext memory) {
+        this.sinks = sinks;
+        this.memory = memory;
+        encoder = new BatchEncoder(memory);
+        hasher = hashesRows ? new RowHasher() : null;
+        long bufferedBytes = Math.min(MAX_BUFFERED_BYTES, memory.getPool().getLimit() / 128);
+        maxFrameSize = Math.max(MIN_FRAME_SIZE, bufferedBytes / sinks.size());
+        sinks.forEach(_ -> builders.add(new BatchBuilder(types, memory)));
+    }
+
+    /** Appends rows for the only sink. A frame never mixes sources. */
+    void append(Batch batch) {
+        if (batch.sourceId() != sourceId) {
+            writeFrame(0, true);
+            sourceId = batch.sourceId();
+        }
+        prepareBuilder(0).append(batch);
+    }
+
+    /** Appends {@code batch[rows[i]]} for each {@code i} below {@code count}. */
+    void appendRows(int sinkIndex, Batch batch, int[] rows, int count) {
+        prepareBuilder(sinkIndex).appendRows(batch, rows, count);
+    }
+
+    /** Writes every collected row. */
+    void writeFrames(boolean endsSource) {
+        for (int sinkIndex = 0; sinkIndex < sinks.size(); sinkIndex++) {
+            writeFrame(sinkIndex, endsSource);
+        }
+    }
+
+    /** A full frame is written only when more rows come, so that the last frame of a source is known as such. */
+    private BatchBuilder prepareBuilder(int sinkIndex) {
+        BatchBuilder builder = builders.get(sinkIndex);
+        if (builder.getRowCount() >= MAX_FRAME_ROW_COUNT
+                || builder.getByteCount()
+                        >= Math.min(maxFrameSize, sinks.get(sinkIndex).getFrameSize())) {
+            writeFrame(sinkIndex, false);
+        }
+        return builder;
+    }
+
+    private void writeFrame(int sinkIndex, boolean endsSource) {
+        BatchBuilder builder = builders.get(sinkIndex);
+        if (builder.getRowCount() == 0) {
+            return;
+        }
+        Batch batch = builder.build(sourceId);
+        frameBytes = memory.grow(frameBytes, BatchEncoder.getMaxEncodedSize(batch));
+        int size = encoder.encode(batch, frameBytes);
+        long rowHash = hasher == null ? 0 : hasher.sumHashes(batch);
+        sinks.get(sinkIndex)
+                .write(frameBytes.slice(0, size), new FrameTag(sourceId, batch.rowCount(), rowHash, endsSource));
+        builder.reset();
+    }
+}

@@ -1,0 +1,99 @@
+package dev.zaffre.exchange;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.exchange.Inbox.Delivery;
+import dev.zaffre.exchange.StreamMessages.Credit;
+import dev.zaffre.exchange.StreamMessages.End;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The receiving ends of one task's streams: it grants credit, and checks each end marker. Not thread-safe. */
+public final class InboundStreams {
+    /** The most bytes that all streams of a task have in flight, unless each is down to the initial window. */
+    private static final int MAX_TOTAL_WINDOW = 16 << 20;
+
+    private static final int MAX_WINDOW = 4 << 20;
+
+    private final Inbox inbox;
+    private final MemoryPool pool;
+    private final int maxWindow;
+    private final long[] rowCounts;
+    private final long[] consumedBytes;
+    private final long[] acknowledgedBytes;
+    private final int[] windows;
+    private long splitCount;
+
+    InboundStreams(Inbox inbox, int inputCount, MemoryContext memory) {
+        this.inbox = inbox;
+        inbox.accountTo(memory);
+        pool = memory.getPool();
+        long totalWindow = Math.min(MAX_TOTAL_WINDOW, pool.getLimit() / 32);
+        maxWindow = Math.clamp(totalWindow / Math.max(1, inputCount), StreamMessages.INITIAL_WINDOW, MAX_WINDOW);
+        rowCounts = new long[inputCount];
+        consumedBytes = new long[inputCount];
+        acknowledgedBytes = new long[inputCount];
+        windows = new int[inputCount];
+        Arrays.fill(windows, StreamMessages.INITIAL_WINDOW);
+    }
+
+    /** Returns the splits that the streams that have ended account for. */
+    public long getSplitCount() {
+        return splitCount;
+    }
+
+    /** Returns a reader of every stream, in {@code order}, which is not MERGED. */
+    public FrameCursor openAll(InputOrder order) {
+        return new FrameCursor(this, order == InputOrder.SEQUENTIAL ? 0 : Inbox.ANY_INPUT, rowCounts.length);
+    }
+
+    public FrameCursor openOne(int inputIndex) {
+        return new FrameCursor(this, inputIndex, 1);
+    }
+
+    @Nullable
+    CompletableFuture<?> getBlocker(int inputIndex) {
+        return inbox.getBlocker(inputIndex);
+    }
+
+    @Nullable
+    Delivery poll(int inputIndex) {
+        return inbox.poll(inputIndex);
+    }
+
+    /** Records that the task has taken {@code delivery}. */
+    void consume(Delivery delivery) {
+        int inputIndex = delivery.header().stream().inputIndex();
+        FrameTag tag = delivery.header().tag();
+        rowCounts[inputIndex] += tag == null ? 0 : tag.rowCount();
+        consumedBytes[inputIndex] += delivery.payload().readableBytes();
+        End end = delivery.header().end();
+        if (end == null) {
+            grantCredit(delivery, inputIndex);
+        } else if (end.rowCount() == rowCounts[inputIndex]) {
+            splitCount += end.splitCount();
+        } else {
+            throw new ZaffreException(
+                    ErrorCode.INTERNAL_ERROR,
+                    "%s ended after %d of %d rows"
+                            .formatted(delivery.header().stream(), rowCounts[inputIndex], end.rowCount()));
+        }
+    }
+
+    private void grantCredit(Delivery delivery, int inputIndex) {
+        if (consumedBytes[inputIndex] - acknowledgedBytes[inputIndex] < windows[inputIndex] / 4) {
+            return;
+        }
+        boolean isMemoryScarce = pool.getUsedBytes() > pool.getLimit() / 2;
+        windows[inputIndex] =
+                isMemoryScarce ? StreamMessages.INITIAL_WINDOW : Math.min(maxWindow, 2 * windows[inputIndex]);
+        acknowledgedBytes[inputIndex] = consumedBytes[inputIndex];
+        delivery.connection()
+                .send(
+                        StreamMessages.CREDIT,
+                        new Credit(delivery.header().stream(), consumedBytes[inputIndex], windows[inputIndex]));
+    }
+}

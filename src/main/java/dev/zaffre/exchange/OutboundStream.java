@@ -1,0 +1,123 @@
+package dev.zaffre.exchange;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.exchange.StreamMessages.Credit;
+import dev.zaffre.exchange.StreamMessages.Data;
+import dev.zaffre.exchange.StreamMessages.End;
+import dev.zaffre.exchange.StreamMessages.StreamId;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Payloads;
+import dev.zaffre.transport.Priority;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The sending end of a stream. Its task calls everything but {@link #addCredit}. */
+final class OutboundStream implements FrameSink {
+    private static final int MAX_FRAME_SIZE = 640 << 10;
+
+    private record QueuedFrame(FrameTag tag, ByteBuf payload) {}
+
+    private final StreamId id;
+    private final Connection connection;
+    private final OperatorContext context;
+    private final boolean runsAhead;
+    private final ArrayDeque<QueuedFrame> queue = new ArrayDeque<>();
+    private long nextSequence;
+    private long sentBytes;
+    private long rowCount;
+    private @Nullable End unsentEnd;
+    private boolean finished;
+
+    @GuardedBy("this")
+    private long byteLimit = StreamMessages.INITIAL_WINDOW;
+
+    @GuardedBy("this")
+    private int window = StreamMessages.INITIAL_WINDOW;
+
+    @GuardedBy("this")
+    private CompletableFuture<Void> nextCredit = new CompletableFuture<>();
+
+    /**
+     * Creates a stream. If it {@code runsAhead}, it queues frames for as long as memory allows, so that its task works
+     * while the consumer still reads other streams.
+     */
+    OutboundStream(StreamId id, Connection connection, OperatorContext context, boolean runsAhead) {
+        this.id = id;
+        this.connection = connection;
+        this.context = context;
+        this.runsAhead = runsAhead;
+    }
+
+    @Override
+    public synchronized int getFrameSize() {
+        return runsAhead ? MAX_FRAME_SIZE : Math.min(window, MAX_FRAME_SIZE);
+    }
+
+    @Override
+    public void write(Buffer frame, FrameTag tag) {
+        queue.add(new QueuedFrame(tag, Payloads.copyOf(frame.asSegment())));
+        context.getMemory().addExternalBytes(frame.size());
+        rowCount += tag.rowCount();
+    }
+
+    @Override
+    public void finish(long splitCount) {
+        finished = true;
+        unsentEnd = new End(rowCount, splitCount);
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> flush() {
+        while (!queue.isEmpty()) {
+            CompletableFuture<?> credit = findMissingCredit();
+            if (credit != null) {
+                return runsAhead && !finished && context.getMemory().canGrow(MAX_FRAME_SIZE) ? null : credit;
+            }
+            QueuedFrame frame = queue.remove();
+            context.getMemory().addExternalBytes(-frame.payload().readableBytes());
+            send(frame.tag(), frame.payload());
+        }
+        if (unsentEnd != null) {
+            send(null, Unpooled.EMPTY_BUFFER);
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        queue.forEach(frame -> frame.payload().release());
+        queue.clear();
+    }
+
+    void addCredit(Credit credit) {
+        CompletableFuture<Void> awaitedCredit;
+        synchronized (this) {
+            byteLimit = credit.consumedBytes() + credit.window();
+            window = credit.window();
+            awaitedCredit = nextCredit;
+            nextCredit = new CompletableFuture<>();
+        }
+        awaitedCredit.complete(null);
+    }
+
+    private synchronized @Nullable CompletableFuture<?> findMissingCredit() {
+        return sentBytes < byteLimit ? null : nextCredit;
+    }
+
+    /** Sends one message, with the end marker if nothing else is left. */
+    private void send(@Nullable FrameTag tag, ByteBuf payload) {
+        End end = null;
+        if (queue.isEmpty()) {
+            end = unsentEnd;
+            unsentEnd = null;
+        }
+        sentBytes += payload.readableBytes();
+        Priority priority = context.getFragment().cpuAccount().isInteractive() ? Priority.INTERACTIVE : Priority.BULK;
+        connection.send(StreamMessages.DATA, new Data(id, nextSequence++, tag, end), payload, priority);
+    }
+}

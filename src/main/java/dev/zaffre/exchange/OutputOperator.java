@@ -1,0 +1,140 @@
+package dev.zaffre.exchange;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The last operator of a task: it partitions rows among the task's sinks, and encodes them. */
+public final class OutputOperator implements Operator {
+    /** Rows for a single sink wait this long for a full frame, so that a selective query streams its first rows. */
+    private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final List<FrameSink> sinks;
+    private final @Nullable Partitioner partitioner;
+    private final LongSupplier splitCount;
+    private final FrameAssembler assembler;
+    private final int[] partitions;
+    private final int[] partitionedRows;
+    private final int[] partitionRows;
+    private final int[] partitionEnds;
+    private long lastWriteNanos = System.nanoTime();
+    private @Nullable CompletableFuture<?> blocker;
+    private boolean inputFinished;
+
+    /**
+     * Creates the operator.
+     *
+     * @param partitioner absent for a single sink
+     * @param hashesRows whether the rows are result rows, whose frames carry a {@link RowHasher} sum
+     * @param splitCount the splits that this task accounts for, read at the end of its input
+     */
+    public OutputOperator(
+            List<Type> types,
+            List<FrameSink> sinks,
+            @Nullable Partitioner partitioner,
+            boolean hashesRows,
+            LongSupplier splitCount,
+            OperatorContext context) {
+        this.sinks = sinks;
+        this.partitioner = partitioner;
+        this.splitCount = splitCount;
+        assembler = new FrameAssembler(types, sinks, hashesRows, context.getMemory());
+        int scratchSize = partitioner == null ? 0 : context.getBatchSize();
+        partitions = new int[scratchSize];
+        partitionedRows = new int[scratchSize];
+        partitionRows = new int[scratchSize];
+        partitionEnds = new int[sinks.size() + 1];
+    }
+
+    @Override
+    public boolean needsInput() {
+        return blocker == null && !inputFinished;
+    }
+
+    @Override
+    public void addInput(Batch batch) {
+        if (partitioner == null) {
+            assembler.append(batch);
+        } else {
+            partitioner.assignPartitions(batch, partitions);
+            appendPartitions(batch);
+        }
+        flushSinks();
+    }
+
+    @Override
+    public void finishInput() {
+        inputFinished = true;
+        assembler.writeFrames(true);
+        // Each split is reported to one consumer only, so that the counts add up at the root.
+        sinks.getFirst().finish(splitCount.getAsLong());
+        sinks.subList(1, sinks.size()).forEach(sink -> sink.finish(0));
+        flushSinks();
+    }
+
+    @Override
+    public @Nullable Batch getOutput() {
+        if (blocker != null) {
+            flushSinks();
+        } else if (partitioner == null && System.nanoTime() - lastWriteNanos > MAX_DELAY_NANOS) {
+            assembler.writeFrames(false);
+            lastWriteNanos = System.nanoTime();
+            flushSinks();
+        }
+        return null;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return inputFinished && blocker == null;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlocker() {
+        return blocker;
+    }
+
+    @Override
+    public void close() {
+        sinks.forEach(FrameSink::close);
+    }
+
+    /** Groups the rows by partition with a counting sort. */
+    private void appendPartitions(Batch batch) {
+        Arrays.fill(partitionEnds, 0);
+        for (int row = 0; row < batch.rowCount(); row++) {
+            partitionEnds[partitions[row] + 1]++;
+        }
+        for (int partition = 1; partition < sinks.size(); partition++) {
+            partitionEnds[partition] += partitionEnds[partition - 1];
+        }
+        for (int row = 0; row < batch.rowCount(); row++) {
+            partitionedRows[partitionEnds[partitions[row]]++] = row;
+        }
+        for (int partition = 0; partition < sinks.size(); partition++) {
+            int start = partition == 0 ? 0 : partitionEnds[partition - 1];
+            int count = partitionEnds[partition] - start;
+            if (count > 0) {
+                System.arraycopy(partitionedRows, start, partitionRows, 0, count);
+                assembler.appendRows(partition, batch, partitionRows, count);
+            }
+        }
+    }
+
+    private void flushSinks() {
+        blocker = null;
+        for (FrameSink sink : sinks) {
+            CompletableFuture<?> sinkBlocker = sink.flush();
+            if (sinkBlocker != null) {
+                blocker = blocker == null ? sinkBlocker : CompletableFuture.anyOf(blocker, sinkBlocker);
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.zaffre.exchange;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.exchange.StreamMessages.StreamId;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.transport.Connection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The streams of one query attempt that start or end on this node. Thread-safe. */
+public final class QueryExchanges {
+    private final String queryId;
+
+    @GuardedBy("this")
+    private final Map<Integer, Inbox> inboxesByTaskId = new HashMap<>();
+
+    @GuardedBy("this")
+    private final Map<StreamId, OutboundStream> outboundStreams = new HashMap<>();
+
+    @GuardedBy("this")
+    private boolean inUse;
+
+    @GuardedBy("this")
+    private boolean closed;
+
+    @GuardedBy("this")
+    private long unusedSinceNanos = System.nanoTime();
+
+    QueryExchanges(String queryId) {
+        this.queryId = queryId;
+    }
+
+    public InboundStreams openInput(int taskId, int inputCount, MemoryContext memory) {
+        return new InboundStreams(getInbox(taskId), inputCount, memory);
+    }
+
+    /** Opens the stream to input {@code inputIndex} of task {@code taskId}; see {@link OutboundStream}. */
+    public synchronized FrameSink openOutput(
+            Connection connection, int taskId, int inputIndex, boolean runsAhead, OperatorContext context) {
+        StreamId id = new StreamId(queryId, taskId, inputIndex);
+        OutboundStream stream = new OutboundStream(id, connection, context, runsAhead);
+        outboundStreams.put(id, stream);
+        return stream;
+    }
+
+    /** Drops what has arrived and what still arrives. */
+    public synchronized void close() {
+        closed = true;
+        inUse = false;
+        unusedSinceNanos = System.nanoTime();
+        inboxesByTaskId.values().forEach(Inbox::close);
+        inboxesByTaskId.clear();
+        outboundStreams.clear();
+    }
+
+    synchronized void markInUse() {
+        inUse = true;
+    }
+
+    synchronized boolean isUnusedSince(long nanos) {
+        return !inUse && unusedSinceNanos - nanos < 0;
+    }
+
+    synchronized Inbox getInbox(int taskId) {
+        if (closed) {
+            Inbox discardingInbox = new Inbox();
+            discardingInbox.close();
+            return discardingInbox;
+        }
+        return inboxesByTaskId.computeIfAbsent(taskId, _ -> new Inbox());
+    }
+
+    synchronized @Nullable OutboundStream findOutboundStream(StreamId id) {
+        return outboundStreams.get(id);
+    }
+}
