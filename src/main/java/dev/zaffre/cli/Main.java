@@ -24,7 +24,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
         name = "zaffre",
         description = "The execution layer of a distributed SQL engine.",
-        subcommands = {GenerateCommand.class})
+        subcommands = {GenerateCommand.class, SqlCommand.class})
 public final class Main {
     @Option(
             names = {"-h", "--help"},

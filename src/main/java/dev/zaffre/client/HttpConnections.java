@@ -1,0 +1,97 @@
+package dev.zaffre.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
+import dev.zaffre.common.ZaffreException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.io.HttpClientResponseHandler;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.Timeout;
+
+/** A pool of blocking keep-alive connections, which turns the API's error responses into exceptions. */
+final class HttpConnections implements AutoCloseable {
+    private static final int ATTEMPT_COUNT = 3;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+    private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(5);
+    private static final Timeout READ_TIMEOUT = Timeout.of(FetchRequest.MAXIMUM_WAIT.plusSeconds(15));
+
+    private final CloseableHttpClient client =
+            HttpClients.createMinimal(PoolingHttpClientConnectionManagerBuilder.create()
+                    .setMaxConnPerRoute(Integer.MAX_VALUE)
+                    .setMaxConnTotal(Integer.MAX_VALUE)
+                    .setDefaultConnectionConfig(ConnectionConfig.custom()
+                            .setConnectTimeout(CONNECT_TIMEOUT)
+                            .setSocketTimeout(READ_TIMEOUT)
+                            .build())
+                    .build());
+
+    <T> T send(ClassicHttpRequest request, HttpClientResponseHandler<T> handler) throws IOException {
+        return client.execute(request, response -> {
+            if (response.getCode() >= HttpStatus.SC_REDIRECTION) {
+                throw parseError(request, response);
+            }
+            return handler.handleResponse(response);
+        });
+    }
+
+    /** Sends an idempotent request, and repeats it after a connection failure. */
+    <T> T sendWithRetries(ClassicHttpRequest request, HttpClientResponseHandler<T> handler) throws IOException {
+        for (int attempt = 1; attempt < ATTEMPT_COUNT; attempt++) {
+            try {
+                return send(request, handler);
+            } catch (IOException _) {
+                waitBeforeRetry();
+            }
+        }
+        return send(request, handler);
+    }
+
+    static JsonNode readJson(ClassicHttpResponse response) throws IOException {
+        return Json.TEXT.readTree(response.getEntity().getContent());
+    }
+
+    @Override
+    public void close() {
+        client.close(CloseMode.IMMEDIATE);
+    }
+
+    private static void waitBeforeRetry() throws InterruptedIOException {
+        try {
+            Thread.sleep(RETRY_DELAY);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted before retrying a request");
+        }
+    }
+
+    private static ZaffreException parseError(ClassicHttpRequest request, ClassicHttpResponse response)
+            throws IOException {
+        String fallbackMessage =
+                request.getAuthority() + " answered " + request.getPath() + " with HTTP status " + response.getCode();
+        byte[] body = response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
+        try {
+            JsonNode error = Json.TEXT.readTree(body).path("error");
+            ErrorCode code = Stream.of(ErrorCode.values())
+                    .filter(candidate ->
+                            candidate.name().equals(error.path("code").asText()))
+                    .findFirst()
+                    .orElse(ErrorCode.INTERNAL_ERROR);
+            return new ZaffreException(code, error.path("message").asText(fallbackMessage));
+        } catch (JsonProcessingException e) {
+            return new ZaffreException(ErrorCode.INTERNAL_ERROR, fallbackMessage, e);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package dev.zaffre.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
+import dev.zaffre.common.ZaffreException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.hc.client5.http.classic.methods.HttpDelete;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/** A submitted query. It is thread-safe; {@link #close} cancels it and frees its spool. */
+public final class Query implements AutoCloseable {
+    private final HttpConnections connections;
+    private final String id;
+    private final String url;
+    private final List<ResultColumn> columns;
+    private final @Nullable Long firstPageLimit;
+    /** The page that came with the submission, until the first fetch. */
+    private final AtomicReference<@Nullable JsonNode> firstPage;
+
+    Query(HttpConnections connections, URI endpoint, QueryRequest request, JsonNode response) throws IOException {
+        if (!response.hasNonNull("query_id")) {
+            throw new IOException("The response has no query_id");
+        }
+        this.connections = connections;
+        id = response.path("query_id").asText();
+        url = endpoint + "/" + id;
+        columns = response.path("columns")
+                .valueStream()
+                .map(column -> new ResultColumn(
+                        column.path("name").asText(), column.path("type").asText()))
+                .toList();
+        firstPageLimit = request.limit();
+        firstPage = new AtomicReference<>(response.hasNonNull("page") ? response.get("page") : null);
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    public List<ResultColumn> getColumns() {
+        return columns;
+    }
+
+    /** Returns the page, asking again for as long as the server reports that it is not complete. */
+    public <T> Page<T> fetchPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
+        Optional<Page<T>> page;
+        do {
+            page = tryFetchPage(request, decoder);
+        } while (page.isEmpty());
+        return page.get();
+    }
+
+    /** Returns the page, or nothing if it is not complete within the request's wait. */
+    public <T> Optional<Page<T>> tryFetchPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
+        JsonNode page = firstPage.getAndSet(null);
+        if (page != null && isFirstPage(request) && decoder.getFormat() == PageFormat.JSON) {
+            T content = decoder.decode(new ByteArrayInputStream(Json.TEXT.writeValueAsBytes(page)));
+            return Optional.of(new Page<>(
+                    page.path("rows").size(), page.path("end_of_results").asBoolean(), content));
+        }
+        HttpGet get = new HttpGet(url + "/rows?" + request.toQueryString());
+        get.setHeader(HttpHeaders.ACCEPT, decoder.getFormat().getMediaType());
+        return connections.sendWithRetries(get, response -> decodePage(response, decoder));
+    }
+
+    public QueryStatus fetchStatus() throws IOException {
+        JsonNode status = connections.sendWithRetries(new HttpGet(url), HttpConnections::readJson);
+        return new QueryStatus(
+                QueryStatus.State.valueOf(status.path("state").asText()),
+                status.path("row_count").asLong(),
+                status.path("error"),
+                status.path("stats"));
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            connections.sendWithRetries(new HttpDelete(url), ClassicHttpResponse::getCode);
+        } catch (ZaffreException e) {
+            // An earlier attempt, another thread or the idle timeout may have removed the query.
+            if (e.getCode() != ErrorCode.QUERY_NOT_FOUND && e.getCode() != ErrorCode.QUERY_EXPIRED) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean isFirstPage(FetchRequest request) {
+        return request.offset() == 0 && firstPageLimit != null && firstPageLimit == request.limit();
+    }
+
+    private static <T> Optional<Page<T>> decodePage(ClassicHttpResponse response, PageDecoder<T> decoder)
+            throws IOException {
+        if (response.getCode() == HttpStatus.SC_ACCEPTED) {
+            return Optional.empty();
+        }
+        return Optional.of(new Page<>(
+                Long.parseLong(getHeader(response, "Zaffre-Row-Count")),
+                Boolean.parseBoolean(getHeader(response, "Zaffre-End-Of-Results")),
+                decoder.decode(response.getEntity().getContent())));
+    }
+
+    private static String getHeader(ClassicHttpResponse response, String name) throws IOException {
+        Header header = response.getFirstHeader(name);
+        if (header == null) {
+            throw new IOException("The page has no " + name + " header");
+        }
+        return header.getValue();
+    }
+}

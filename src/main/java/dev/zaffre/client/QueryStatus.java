@@ -1,0 +1,18 @@
+package dev.zaffre.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** The state of a query, the rows that it has spooled so far, and the server's statistics. */
+public record QueryStatus(State state, long rowCount, JsonNode error, JsonNode statistics) {
+    public enum State {
+        QUEUED,
+        RUNNING,
+        SPOOLED,
+        FAILED,
+        CANCELLED
+    }
+
+    public boolean isRunning() {
+        return state == State.QUEUED || state == State.RUNNING;
+    }
+}
