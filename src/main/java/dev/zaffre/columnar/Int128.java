@@ -113,6 +113,12 @@ public final class Int128 {
         return compare(low, high, other.low, other.high);
     }
 
+    /** Loads an unscaled value as {@link #load} does, and returns it as a decimal with {@code scale}. */
+    public BigDecimal loadDecimal(Vector vector, int row, int scale) {
+        load(vector, row);
+        return toBigDecimal(scale);
+    }
+
     public BigDecimal toBigDecimal(int scale) {
         return fitsLong() ? BigDecimal.valueOf(low, scale) : new BigDecimal(JavaValues.toBigInteger(low, high), scale);
     }

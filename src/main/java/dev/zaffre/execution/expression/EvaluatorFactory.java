@@ -1,31 +1,36 @@
 package dev.zaffre.execution.expression;
 
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.expression.function.ComparisonKernel;
+import dev.zaffre.execution.expression.function.Kernel;
+import dev.zaffre.execution.expression.function.Kernels;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.List;
+import java.util.Objects;
 
-/** Translates an expression into a tree of evaluators. */
-final class EvaluatorFactory {
-    private final MemoryContext memory;
-
+/**
+ * Translates an expression into a tree of evaluators.
+ *
+ * @param memoizes false below a {@link DictionaryMemoEvaluator}, which already evaluates each code once
+ */
+record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
     EvaluatorFactory(MemoryContext memory) {
-        this.memory = memory;
+        this(memory, true);
     }
 
     Evaluator createEvaluator(Expression expression) {
         return switch (expression) {
             case ColumnReference column -> batch -> batch.getColumn(column.index());
             case Literal literal -> new ConstantEvaluator(literal, memory);
-            case Call call -> createCall(call);
+            case Call call -> memoizes && readsOneStringColumn(call) ? createMemo(call) : createCall(call);
         };
     }
 
@@ -33,35 +38,96 @@ final class EvaluatorFactory {
         return new SubsetEvaluator(new RowSubset(List.of(expression), memory), createEvaluator(expression));
     }
 
+    private static boolean readsOneStringColumn(Call call) {
+        return readsOnlyStrings(call) && Expressions.findColumns(call).cardinality() == 1;
+    }
+
+    private static boolean readsOnlyStrings(Expression expression) {
+        return switch (expression) {
+            case ColumnReference column -> column.type().getLayout() == Layout.STRING;
+            case Literal _ -> true;
+            case Call call -> call.arguments().stream().allMatch(EvaluatorFactory::readsOnlyStrings);
+        };
+    }
+
+    private Evaluator createMemo(Call call) {
+        return new DictionaryMemoEvaluator(
+                Expressions.findColumns(call).nextSetBit(0),
+                new EvaluatorFactory(memory, false).createSubsetEvaluator(call),
+                call.type(),
+                memory);
+    }
+
     private Evaluator createCall(Call call) {
         List<Expression> arguments = call.arguments();
+        Expression first = arguments.getFirst();
         ScratchVector scratch = new ScratchVector(call.type(), memory);
-        LongRange range = LongRange.fromComparison(call);
-        if (range != null) {
-            return new KernelEvaluator(range, List.of(createEvaluator(range.operand())), scratch);
-        }
-        List<Evaluator> operands = arguments.stream().map(this::createEvaluator).toList();
-        Type firstType = arguments.getFirst().type();
-        Type lastType = arguments.getLast().type();
         return switch (call.function()) {
-            case AND, OR ->
-                new LogicEvaluator(
-                        call.function(),
-                        arguments.stream().map(this::createSubsetEvaluator).toList(),
-                        memory);
-            case NOT -> new KernelEvaluator(new LongRange(arguments.getFirst(), 0, 0, false), operands, scratch);
-            case IS_NULL, IS_NOT_NULL ->
-                new NullTestEvaluator(operands.getFirst(), call.function() == ScalarFunction.IS_NOT_NULL, scratch);
+            case AND, OR -> new LogicEvaluator(call.function(), createSubsetEvaluators(arguments), scratch);
+            case NOT -> createRangeTest(new LongRange(first, 0, 0, false), scratch);
+            case IS_NULL -> new NullTestEvaluator(createEvaluator(first), false, scratch);
+            case IS_NOT_NULL -> new NullTestEvaluator(createEvaluator(first), true, scratch);
             case IS_NOT_DISTINCT_FROM ->
                 new NotDistinctEvaluator(
-                        operands.getFirst(),
-                        operands.getLast(),
-                        new ComparisonKernel(ScalarFunction.EQUAL, firstType, lastType),
+                        createKernelArgument(first),
+                        createKernelArgument(arguments.getLast()),
+                        new ComparisonKernel(
+                                ScalarFunction.EQUAL,
+                                first.type(),
+                                arguments.getLast().type()),
                         scratch);
-            case EQUAL, NOT_EQUAL, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
-                new KernelEvaluator(new ComparisonKernel(call.function(), firstType, lastType), operands, scratch);
-            default ->
-                throw new ZaffreException(ErrorCode.UNSUPPORTED, "Function " + call.function() + " is not supported");
+            case IN -> createInList(call, scratch);
+            case CASE -> new CaseEvaluator(createSubsetEvaluators(arguments), scratch);
+            case COALESCE -> new CoalesceEvaluator(createSubsetEvaluators(arguments), scratch);
+            case GREATEST, LEAST ->
+                new ExtremumEvaluator(
+                        call, arguments.stream().map(this::createEvaluator).toList(), memory);
+            case CAST -> first.type().equals(call.type()) ? createEvaluator(first) : createKernelCall(call, scratch);
+            default -> createKernelCall(call, scratch);
         };
+    }
+
+    private List<SubsetEvaluator> createSubsetEvaluators(List<Expression> expressions) {
+        return expressions.stream().map(this::createSubsetEvaluator).toList();
+    }
+
+    private Evaluator createKernelCall(Call call, ScratchVector scratch) {
+        LongRange range = LongRange.fromComparison(call);
+        if (range != null) {
+            return createRangeTest(range, scratch);
+        }
+        List<Evaluator> arguments =
+                call.arguments().stream().map(this::createKernelArgument).toList();
+        return new KernelEvaluator(Kernels.createKernel(call, memory), arguments, scratch);
+    }
+
+    private Evaluator createKernelArgument(Expression argument) {
+        Evaluator evaluator = createEvaluator(argument);
+        return argument.type().getLayout() == Layout.INT128
+                ? new NarrowingEvaluator(evaluator, new ScratchVector(Type.BIGINT, memory))
+                : evaluator;
+    }
+
+    private Evaluator createRangeTest(LongRange range, ScratchVector scratch) {
+        return new KernelEvaluator(range, List.of(createEvaluator(range.operand())), scratch);
+    }
+
+    /** A list with NULL is the list without it OR NULL. */
+    private Evaluator createInList(Call call, ScratchVector scratch) {
+        Expression operand = call.arguments().getFirst();
+        List<Expression> literals = call.arguments().subList(1, call.arguments().size());
+        List<Object> values = literals.stream()
+                .map(literal -> ((Literal) literal).getValue())
+                .filter(Objects::nonNull)
+                .toList();
+        Kernel kernel = new InListKernel(operand.type(), values, memory);
+        Evaluator membership = new KernelEvaluator(kernel, List.of(createEvaluator(operand)), scratch);
+        if (values.size() == literals.size()) {
+            return membership;
+        }
+        List<SubsetEvaluator> alternatives = List.of(
+                new SubsetEvaluator(new RowSubset(List.of(operand), memory), membership),
+                createSubsetEvaluator(new Literal(Type.BOOLEAN, null)));
+        return new LogicEvaluator(ScalarFunction.OR, alternatives, new ScratchVector(Type.BOOLEAN, memory));
     }
 }

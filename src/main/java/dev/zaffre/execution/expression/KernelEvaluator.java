@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.expression.function.Invocation;
 import dev.zaffre.execution.expression.function.Kernel;
@@ -13,28 +14,30 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the arguments of a {@link Kernel}, and makes the result NULL where one of them is. */
-final class KernelEvaluator implements Evaluator {
-    private final Kernel kernel;
-    private final List<Evaluator> argumentEvaluators;
-    private final ScratchVector scratch;
-
-    KernelEvaluator(Kernel kernel, List<Evaluator> argumentEvaluators, ScratchVector scratch) {
-        this.kernel = kernel;
-        this.argumentEvaluators = argumentEvaluators;
-        this.scratch = scratch;
-    }
-
+record KernelEvaluator(Kernel kernel, List<Evaluator> argumentEvaluators, ScratchVector scratch) implements Evaluator {
     @Override
     public Vector evaluate(Batch batch) {
+        Vector result = evaluateNarrow(batch);
+        if (result.getLayout() != scratch.getType().getLayout()) {
+            widenInPlace(result.values(), batch.rowCount());
+        }
+        return new Vector(scratch.getType(), result.values(), result.nulls(), null);
+    }
+
+    /** Returns the result, as unscaled BIGINT values if the kernel computed it with long arithmetic. */
+    Vector evaluateNarrow(Batch batch) {
         int rowCount = batch.rowCount();
         List<Vector> arguments = new ArrayList<>(argumentEvaluators.size());
         Buffer nulls = null;
         for (Evaluator evaluator : argumentEvaluators) {
             Vector argument = evaluator.evaluate(batch);
             arguments.add(argument);
-            nulls = mergeNulls(nulls, argument.nulls(), rowCount, scratch);
+            nulls = mergeNulls(nulls, argument.nulls(), rowCount);
         }
         Invocation invocation = new Invocation(arguments, rowCount, nulls, scratch.prepareValues(rowCount), scratch);
+        if (kernel.tryApplyToLongs(invocation)) {
+            return new Vector(Type.BIGINT, invocation.output(), nulls, null);
+        }
         kernel.apply(invocation);
         if (nulls != null && scratch.getType().getLayout() == Layout.STRING) {
             clearNullStrings(invocation);
@@ -42,9 +45,7 @@ final class KernelEvaluator implements Evaluator {
         return new Vector(scratch.getType(), invocation.output(), nulls, null);
     }
 
-    /** Returns the union of two sets of null flags, in the memory of {@code scratch} if both are present. */
-    static @Nullable Buffer mergeNulls(
-            @Nullable Buffer left, @Nullable Buffer right, int rowCount, ScratchVector scratch) {
+    private @Nullable Buffer mergeNulls(@Nullable Buffer left, @Nullable Buffer right, int rowCount) {
         if (left == null || right == null) {
             return left == null ? right : left;
         }
@@ -60,6 +61,14 @@ final class KernelEvaluator implements Evaluator {
             if (invocation.isNull(row)) {
                 invocation.setString(row, Strings.EMPTY_ADDRESS, 0);
             }
+        }
+    }
+
+    private static void widenInPlace(Buffer values, int rowCount) {
+        for (int row = rowCount - 1; row >= 0; row--) {
+            long value = values.getLong(row);
+            values.setLong(2L * row, value);
+            values.setLong(2L * row + 1, value >> 63);
         }
     }
 }

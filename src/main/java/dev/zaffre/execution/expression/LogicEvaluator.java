@@ -5,7 +5,6 @@ import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
-import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.List;
 
@@ -18,10 +17,10 @@ final class LogicEvaluator implements Evaluator {
     private final ScratchVector scratch;
     private int[] undecidedRows = new int[0];
 
-    LogicEvaluator(ScalarFunction function, List<SubsetEvaluator> arguments, MemoryContext memory) {
+    LogicEvaluator(ScalarFunction function, List<SubsetEvaluator> arguments, ScratchVector scratch) {
         this.decidingValue = function == ScalarFunction.OR ? 1 : 0;
         this.arguments = arguments;
-        this.scratch = new ScratchVector(Type.BOOLEAN, memory);
+        this.scratch = scratch;
     }
 
     @Override
@@ -29,8 +28,7 @@ final class LogicEvaluator implements Evaluator {
         int count = batch.rowCount();
         Buffer values = scratch.prepareValues(count);
         Buffer nulls = null;
-        undecidedRows = RowIndexes.ensureCapacity(undecidedRows, count);
-        RowIndexes.fillAscending(undecidedRows, count);
+        undecidedRows = RowIndexes.listAll(undecidedRows, count);
         for (int index = 0; index < arguments.size() && count > 0; index++) {
             Vector argument = arguments.get(index).evaluate(batch, undecidedRows, count);
             if (nulls == null && argument.nulls() != null) {

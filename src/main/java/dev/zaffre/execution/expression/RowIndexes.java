@@ -13,6 +13,13 @@ final class RowIndexes {
         return rows.length >= count ? rows : new int[Math.max(count, 2 * rows.length)];
     }
 
+    /** Returns the indexes below {@code count}, in {@code reusedRows} if it is long enough. */
+    static int[] listAll(int[] reusedRows, int count) {
+        int[] rows = ensureCapacity(reusedRows, count);
+        fillAscending(rows, count);
+        return rows;
+    }
+
     static void fillAscending(int[] rows, int count) {
         for (int row = 0; row < count; row++) {
             rows[row] = row;

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Invocation(
         List<Vector> arguments, int rowCount, @Nullable Buffer nulls, Buffer output, ScratchVector scratch) {
+    static final int MAX_STRING_LENGTH = 1 << 30;
+
     public Vector getArgument(int argumentIndex) {
         return arguments.get(argumentIndex);
     }
@@ -32,18 +34,22 @@ public record Invocation(
         output.setLong(2L * row + 1, length);
     }
 
-    public void setString(int row, byte[] bytes) {
+    void setString(int row, byte[] bytes) {
         NativeMemory.copyFromArray(bytes, 0, allocateString(row, bytes.length), bytes.length);
     }
 
     /** Sets the result to a new string of {@code length} bytes, and returns the address to write them to. */
-    public long allocateString(int row, long length) {
-        if (length > 1 << 30) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_VALUE, "A string of " + length + " bytes exceeds the maximum of 1GB");
-        }
+    long allocateString(int row, long length) {
+        checkStringLength(length);
         long address = scratch.allocateStringBytes(length);
         setString(row, address, length);
         return address;
+    }
+
+    static void checkStringLength(long length) {
+        if (length > MAX_STRING_LENGTH) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_VALUE, "A string of length " + length + " exceeds the maximum of 1GB");
+        }
     }
 }

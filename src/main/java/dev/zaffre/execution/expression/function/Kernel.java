@@ -1,8 +1,20 @@
 package dev.zaffre.execution.expression.function;
 
-/** A function whose result is NULL if an argument is. It computes the other rows; an instance belongs to one task. */
+/**
+ * A function whose result is NULL if an argument is. It computes the other rows; an instance belongs to one task.
+ * Arguments are arbitrary at NULL rows, and must cause no error there. An argument of a wide decimal type has the LONG
+ * layout in each batch whose values allow it, so a kernel takes scales from the call and never from a vector.
+ */
 @FunctionalInterface
 public interface Kernel {
-    /** Fills {@link Invocation#output}. Arguments are arbitrary at NULL rows, and must cause no error there. */
+    /** Fills {@link Invocation#output} in the layout of the result type. */
     void apply(Invocation invocation);
+
+    /**
+     * Stores one unscaled long for each row of an exact result and returns true, if long arithmetic suffices for the
+     * batch. Otherwise {@link #apply} follows.
+     */
+    default boolean tryApplyToLongs(Invocation invocation) {
+        return false;
+    }
 }

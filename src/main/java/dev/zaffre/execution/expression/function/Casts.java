@@ -1,0 +1,141 @@
+package dev.zaffre.execution.expression.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.zaffre.columnar.Int128;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Type.Kind;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.Expression.Call;
+import java.math.BigDecimal;
+
+/** The conversions between types. A number outside the range of the target type is ARITHMETIC_ERROR. */
+final class Casts {
+    private static final long MAX_EXACT_DOUBLE = 1L << 53;
+
+    private Casts() {}
+
+    static Kernel createKernel(Call call) {
+        Type source = call.arguments().getFirst().type();
+        Type target = call.type();
+        boolean isSourceExact = ExactResult.isExact(source) || (source.kind() == Kind.BOOLEAN && target.isInteger());
+        if (source.kind() == Kind.VARCHAR) {
+            return new ParseKernel(target);
+        } else if (target.kind() == Kind.VARCHAR) {
+            return invocation -> formatValues(invocation, source);
+        } else if (isSourceExact && ExactResult.isExact(target)) {
+            return new ExactUnaryKernel(call);
+        } else if (isSourceExact && target.getLayout() == Layout.DOUBLE) {
+            return invocation -> convertExactToFloating(invocation, source.scale(), target);
+        } else if (source.getLayout() == Layout.DOUBLE && ExactResult.isExact(target)) {
+            return invocation -> convertFloatingToExact(invocation, source, target);
+        } else if (source.getLayout() == Layout.DOUBLE && target.getLayout() == Layout.DOUBLE) {
+            return invocation -> convertFloating(invocation, target);
+        } else if (source.isInteger() && target.kind() == Kind.BOOLEAN) {
+            return Casts::convertIntegerToBoolean;
+        } else if (source.kind() == Kind.DATE && target.kind() == Kind.TIMESTAMP) {
+            return Casts::convertDateToTimestamp;
+        } else if (source.kind() == Kind.TIMESTAMP && target.kind() == Kind.DATE) {
+            return Casts::convertTimestampToDate;
+        }
+        throw new ZaffreException(ErrorCode.INVALID_SQL, "Cannot cast " + source + " to " + target);
+    }
+
+    private static void formatValues(Invocation invocation, Type source) {
+        Vector values = invocation.getArgument(0);
+        Int128 number = new Int128();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (!invocation.isNull(row)) {
+                String text = source.kind() == Kind.DECIMAL
+                        ? number.loadDecimal(values, row, source.scale()).toPlainString()
+                        : ValueFormatter.format(values, row);
+                invocation.setString(row, text.getBytes(UTF_8));
+            }
+        }
+    }
+
+    private static void convertExactToFloating(Invocation invocation, int scale, Type target) {
+        Vector values = invocation.getArgument(0);
+        Buffer output = invocation.output();
+        boolean isReal = target.kind() == Kind.REAL;
+        // One division of two exactly representable operands is correctly rounded.
+        if (!isReal
+                && scale <= Type.MAX_LONG_PRECISION
+                && Magnitudes.findBound(values, invocation.rowCount(), 0) <= MAX_EXACT_DOUBLE) {
+            divideAsDoubles(values.values(), (double) Int128.getPowerOfTen(scale), invocation.rowCount(), output);
+            return;
+        }
+        Int128 number = new Int128();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            BigDecimal decimal = number.loadDecimal(values, row, scale);
+            output.setDouble(row, isReal ? decimal.floatValue() : decimal.doubleValue());
+        }
+    }
+
+    private static void divideAsDoubles(Buffer values, double divisor, int rowCount, Buffer output) {
+        for (int row = 0; row < rowCount; row++) {
+            output.setDouble(row, (double) values.getLong(row) / divisor);
+        }
+    }
+
+    /** As in PostgreSQL, a tie goes to the even integer, and a decimal is rounded from the printed digits. */
+    private static void convertFloatingToExact(Invocation invocation, Type source, Type target) {
+        ExactResult result = new ExactResult(target);
+        Int128 integer = new Int128();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (invocation.isNull(row)) {
+                continue;
+            }
+            double value = invocation.getArgument(0).getDouble(row);
+            if (target.isInteger()) {
+                integer.set((long) Math.rint(value));
+                if (!(value >= -0x1p63 && value < 0x1p63 && result.tryStore(invocation.output(), row, integer))) {
+                    throw ExactResult.createRangeError(value, target);
+                }
+            } else if (Double.isFinite(value)) {
+                result.store(invocation.output(), row, ValueFormatter.toShortestDecimal(value, source));
+            } else {
+                throw ExactResult.createRangeError(value, target);
+            }
+        }
+    }
+
+    private static void convertFloating(Invocation invocation, Type target) {
+        Buffer values = invocation.getArgument(0).values();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            double value = values.getDouble(row);
+            double converted = target.kind() == Kind.REAL ? (float) value : value;
+            if (Double.isInfinite(converted) && Double.isFinite(value) && !invocation.isNull(row)) {
+                throw ExactResult.createRangeError(value, target);
+            }
+            invocation.output().setDouble(row, converted);
+        }
+    }
+
+    private static void convertIntegerToBoolean(Invocation invocation) {
+        Buffer values = invocation.getArgument(0).values();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            invocation.output().setLong(row, Long.signum(values.getLong(row)) & 1);
+        }
+    }
+
+    private static void convertDateToTimestamp(Invocation invocation) {
+        Buffer days = invocation.getArgument(0).values();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (!invocation.isNull(row)) {
+                invocation.output().setLong(row, Calendar.toTimestamp(days.getLong(row), 0));
+            }
+        }
+    }
+
+    private static void convertTimestampToDate(Invocation invocation) {
+        Buffer timestamps = invocation.getArgument(0).values();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            invocation.output().setLong(row, Math.floorDiv(timestamps.getLong(row), Calendar.MICROS_PER_DAY));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package dev.zaffre.execution.expression.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Type.Kind;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Casts text to another type, with the input syntax of PostgreSQL; dates and times are in ISO order. */
+final class ParseKernel implements Kernel {
+    private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,1000}");
+    private static final Pattern NUMBER =
+            Pattern.compile("[+-]?(\\d{1,1000}(\\.\\d{0,1000})?|\\.\\d{1,1000})([eE][+-]?\\d{1,4})?");
+    private static final Pattern DATE_TIME = Pattern.compile(
+            "(?<year>\\d{4,7})[-/]?(?<month>(?<=[-/])\\d|\\d\\d)[-/]?(?<day>(?<=[-/])\\d|\\d\\d)"
+                    + "((T| +)(?<hour>\\d\\d?):(?<minute>\\d\\d?)(:(?<second>\\d\\d?(\\.\\d{0,30})?))?"
+                    + " *(Z|UTC|[+-]\\d\\d?(:?\\d\\d)?)?)?(?<era> +BC)?",
+            Pattern.CASE_INSENSITIVE);
+    private static final Pattern BYTE_ESCAPE = Pattern.compile("\\\\(\\\\|[0-3][0-7][0-7])?");
+    private static final int MAX_QUOTED_LENGTH = 100;
+
+    private final Type type;
+    private final ExactResult exactResult;
+
+    ParseKernel(Type type) {
+        this.type = type;
+        this.exactResult = new ExactResult(type);
+    }
+
+    @Override
+    public void apply(Invocation invocation) {
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (invocation.isNull(row)) {
+                continue;
+            }
+            String text = Utf8.decode(invocation.getArgument(0), row);
+            try {
+                parse(text, invocation, row);
+            } catch (IllegalArgumentException | DateTimeException e) {
+                String quoted = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
+                throw new ZaffreException(ErrorCode.INVALID_VALUE, "Cannot cast '" + quoted + "' to " + type, e);
+            }
+        }
+    }
+
+    private void parse(String text, Invocation invocation, int row) {
+        Buffer output = invocation.output();
+        String trimmed = text.trim();
+        switch (type.kind()) {
+            case BOOLEAN -> output.setLong(row, parseBoolean(trimmed.toLowerCase(Locale.ROOT)) ? 1 : 0);
+            case TINYINT, SMALLINT, INTEGER, BIGINT ->
+                exactResult.store(
+                        output, row, new BigDecimal(match(INTEGER, trimmed).group()));
+            case DECIMAL ->
+                exactResult.store(
+                        output, row, new BigDecimal(match(NUMBER, trimmed).group()));
+            case REAL, DOUBLE -> output.setDouble(row, parseFloating(trimmed));
+            case DATE, TIMESTAMP -> output.setLong(row, parseDateTime(match(DATE_TIME, trimmed)));
+            case VARBINARY -> invocation.setString(row, parseBytes(text));
+            case VARCHAR -> invocation.setString(row, text.getBytes(UTF_8));
+        }
+    }
+
+    private static Matcher match(Pattern pattern, String text) {
+        Matcher matcher = pattern.matcher(text);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("The text does not match " + pattern);
+        }
+        return matcher;
+    }
+
+    private static boolean parseBoolean(String text) {
+        return switch (text) {
+            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
+            default -> throw new IllegalArgumentException("The text is not a truth value");
+        };
+    }
+
+    private double parseFloating(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "nan", "+nan", "-nan" -> Double.NaN;
+            case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+            case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+            default -> {
+                String number = match(NUMBER, text).group();
+                double value = type.kind() == Kind.REAL ? Float.parseFloat(number) : Double.parseDouble(number);
+                if (Double.isInfinite(value)) {
+                    throw ExactResult.createRangeError(text, type);
+                }
+                yield value;
+            }
+        };
+    }
+
+    /** A time zone is ignored, as it is for a timestamp without one in PostgreSQL. */
+    private long parseDateTime(Matcher fields) {
+        int year = getField(fields, "year");
+        long epochDay = LocalDate.of(
+                        fields.group("era") == null ? year : 1 - year,
+                        getField(fields, "month"),
+                        getField(fields, "day"))
+                .toEpochDay();
+        int minute = getField(fields, "minute");
+        long secondMicros = new BigDecimal(Objects.requireNonNullElse(fields.group("second"), "0"))
+                .movePointRight(6)
+                .setScale(0, RoundingMode.HALF_UP)
+                .longValue();
+        long timeMicros = (getField(fields, "hour") * 60L + minute) * Calendar.MICROS_PER_MINUTE + secondMicros;
+        if (year == 0
+                || minute > 59
+                || secondMicros > Calendar.MICROS_PER_MINUTE
+                || timeMicros > Calendar.MICROS_PER_DAY) {
+            throw new DateTimeException("A field is out of range");
+        }
+        return type.kind() == Kind.DATE ? Calendar.checkDate(epochDay) : Calendar.toTimestamp(epochDay, timeMicros);
+    }
+
+    private static int getField(Matcher fields, String name) {
+        return Integer.parseInt(Objects.requireNonNullElse(fields.group(name), "0"));
+    }
+
+    /** Parses {@code \x} and hexadecimal digits, or else text in which a backslash starts an octal byte. */
+    private static byte[] parseBytes(String text) {
+        if (text.startsWith("\\x")) {
+            return HexFormat.of().parseHex(text, 2, text.length());
+        }
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Matcher escape = BYTE_ESCAPE.matcher(text);
+        int position = 0;
+        for (; escape.find(); position = escape.end()) {
+            bytes.writeBytes(text.substring(position, escape.start()).getBytes(UTF_8));
+            bytes.write("\\".equals(escape.group(1)) ? '\\' : Integer.parseInt(escape.group(1), 8));
+        }
+        bytes.writeBytes(text.substring(position).getBytes(UTF_8));
+        return bytes.toByteArray();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.zaffre.execution.expression.function;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Type.Kind;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.ScalarFunction;
+
+/** Adds an amount to a value of {@code type}, which is DATE or TIMESTAMP, or subtracts two such values. */
+record TimeArithmeticKernel(ScalarFunction function, Type type) implements Kernel {
+    @Override
+    public void apply(Invocation invocation) {
+        Buffer values = invocation.getArgument(0).values();
+        Buffer amounts = invocation.getArgument(1).values();
+        Buffer output = invocation.output();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (!invocation.isNull(row)) {
+                output.setLong(row, compute(values.getLong(row), amounts.getLong(row)));
+            }
+        }
+    }
+
+    private long compute(long value, long amount) {
+        try {
+            if (function == ScalarFunction.ADD_MICROSECONDS) {
+                return Math.addExact(value, amount);
+            } else if (function == ScalarFunction.TIME_DIFFERENCE) {
+                return Math.subtractExact(value, amount);
+            } else if (type.kind() == Kind.DATE) {
+                return Calendar.checkDate(addToDay(value, amount));
+            }
+            long day = Math.floorDiv(value, Calendar.MICROS_PER_DAY);
+            return Calendar.toTimestamp(addToDay(day, amount), value - day * Calendar.MICROS_PER_DAY);
+        } catch (ArithmeticException _) {
+            throw ExactResult.createRangeError("%s(%d, %d)".formatted(function, value, amount), type);
+        }
+    }
+
+    private long addToDay(long day, long amount) {
+        return function == ScalarFunction.ADD_DAYS
+                ? Math.addExact(day, amount)
+                : Calendar.addMonths(day, Math.toIntExact(amount));
+    }
+}

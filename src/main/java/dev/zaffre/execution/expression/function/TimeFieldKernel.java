@@ -1,0 +1,141 @@
+package dev.zaffre.execution.expression.function;
+
+import dev.zaffre.columnar.Type.Kind;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.ScalarFunction;
+import java.util.Locale;
+
+/** EXTRACT and DATE_TRUNC. As in PostgreSQL, there is no year 0, and a century starts with its year 1. */
+final class TimeFieldKernel implements Kernel {
+    private enum Field {
+        MICROSECOND,
+        MILLISECOND,
+        SECOND,
+        MINUTE,
+        HOUR,
+        DAY,
+        WEEK,
+        MONTH,
+        QUARTER,
+        YEAR,
+        DECADE,
+        CENTURY,
+        MILLENNIUM,
+        DOW,
+        ISODOW,
+        DOY,
+        ISOYEAR,
+        EPOCH
+    }
+
+    private final boolean truncates;
+    private final boolean isDate;
+    private final Field field;
+
+    TimeFieldKernel(Call call) {
+        truncates = call.function() == ScalarFunction.DATE_TRUNC;
+        isDate = call.arguments().getLast().type().kind() == Kind.DATE;
+        field = parseField(Kernels.getLiteralText(call, 0));
+    }
+
+    private static Field parseField(String name) {
+        for (Field candidate : Field.values()) {
+            if (name.equalsIgnoreCase(candidate.name()) || name.equalsIgnoreCase(candidate.name() + "s")) {
+                return candidate;
+            }
+        }
+        throw createFieldError(name);
+    }
+
+    private static ZaffreException createFieldError(String name) {
+        return new ZaffreException(ErrorCode.INVALID_VALUE, "'" + name + "' is not a unit of dates or timestamps");
+    }
+
+    @Override
+    public void apply(Invocation invocation) {
+        Buffer values = invocation.getArgument(1).values();
+        Buffer output = invocation.output();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            long value = values.getLong(row);
+            long day = isDate ? value : Math.floorDiv(value, Calendar.MICROS_PER_DAY);
+            long timeMicros = isDate ? 0 : value - day * Calendar.MICROS_PER_DAY;
+            if (!truncates) {
+                output.setLong(row, extractField(day, timeMicros));
+            } else if (isDate) {
+                output.setLong(row, truncateDay(day));
+            } else if (!invocation.isNull(row)) {
+                output.setLong(row, Calendar.toTimestamp(truncateDay(day), truncateTime(timeMicros)));
+            }
+        }
+    }
+
+    private long extractField(long day, long timeMicros) {
+        return switch (field) {
+            case MICROSECOND -> timeMicros % Calendar.MICROS_PER_MINUTE;
+            case MILLISECOND -> timeMicros % Calendar.MICROS_PER_MINUTE / 1_000;
+            case SECOND -> timeMicros % Calendar.MICROS_PER_MINUTE / Calendar.MICROS_PER_SECOND;
+            case MINUTE -> timeMicros % Calendar.MICROS_PER_HOUR / Calendar.MICROS_PER_MINUTE;
+            case HOUR -> timeMicros / Calendar.MICROS_PER_HOUR;
+            case DAY -> day - Calendar.getFirstDay(Calendar.getMonth(day)) + 1;
+            case WEEK -> (getDayOfYear(getThursday(day)) + 6) / 7;
+            case MONTH -> Math.floorMod(Calendar.getMonth(day), 12) + 1L;
+            case QUARTER -> Math.floorMod(Calendar.getMonth(day), 12) / 3 + 1L;
+            case YEAR -> skipZero(Calendar.getYear(day));
+            case DECADE -> Math.floorDiv(Calendar.getYear(day), 10);
+            case CENTURY -> skipZero(Math.ceilDiv(Calendar.getYear(day), 100));
+            case MILLENNIUM -> skipZero(Math.ceilDiv(Calendar.getYear(day), 1_000));
+            case DOW -> (day - Calendar.getMonday(day) + 1) % 7;
+            case ISODOW -> day - Calendar.getMonday(day) + 1;
+            case DOY -> getDayOfYear(day);
+            case ISOYEAR -> skipZero(Calendar.getYear(getThursday(day)));
+            case EPOCH -> day * 86_400 + timeMicros / Calendar.MICROS_PER_SECOND;
+        };
+    }
+
+    private long truncateDay(long day) {
+        return switch (field) {
+            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR, DAY -> day;
+            case WEEK -> Calendar.getMonday(day);
+            case MONTH -> Calendar.getFirstDay(Calendar.getMonth(day));
+            case QUARTER -> truncateToMonths(day, 3, 0);
+            case YEAR -> truncateToMonths(day, 12, 0);
+            case DECADE -> truncateToMonths(day, 120, 0);
+            case CENTURY -> truncateToMonths(day, 1_200, 12);
+            case MILLENNIUM -> truncateToMonths(day, 12_000, 12);
+            case DOW, ISODOW, DOY, ISOYEAR, EPOCH ->
+                throw createFieldError(field.name().toLowerCase(Locale.ROOT));
+        };
+    }
+
+    private long truncateTime(long timeMicros) {
+        return switch (field) {
+            case MICROSECOND -> timeMicros;
+            case MILLISECOND -> timeMicros - timeMicros % 1_000;
+            case SECOND -> timeMicros - timeMicros % Calendar.MICROS_PER_SECOND;
+            case MINUTE -> timeMicros - timeMicros % Calendar.MICROS_PER_MINUTE;
+            case HOUR -> timeMicros - timeMicros % Calendar.MICROS_PER_HOUR;
+            default -> 0;
+        };
+    }
+
+    private static long truncateToMonths(long day, int periodMonths, int firstMonth) {
+        long month = Calendar.getMonth(day);
+        return Calendar.getFirstDay(month - Math.floorMod(month - firstMonth, periodMonths));
+    }
+
+    private static long getDayOfYear(long day) {
+        return day - truncateToMonths(day, 12, 0) + 1;
+    }
+
+    /** Returns the Thursday of the week of {@code day}, which decides the ISO year of the week. */
+    private static long getThursday(long day) {
+        return Calendar.getMonday(day) + 3;
+    }
+
+    private static long skipZero(long period) {
+        return period > 0 ? period : period - 1;
+    }
+}

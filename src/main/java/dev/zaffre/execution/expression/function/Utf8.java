@@ -1,0 +1,127 @@
+package dev.zaffre.execution.expression.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.NativeMemory;
+
+/**
+ * Code point arithmetic on UTF-8 bytes from {@code start} to {@code end}, which are addresses. Every byte that is not a
+ * continuation byte starts a code point, so invalid text is never read past its end by more than one word.
+ */
+final class Utf8 {
+    static final long LOW_BITS = 0x0101010101010101L;
+    static final long HIGH_BITS = 0x8080808080808080L;
+    static final long NOT_FOUND = -1;
+
+    private Utf8() {}
+
+    static byte[] getBytes(Vector vector, int row) {
+        return NativeMemory.toArray(vector.getStringAddress(row), vector.getStringLength(row));
+    }
+
+    static String decode(Vector vector, int row) {
+        return new String(getBytes(vector, row), UTF_8);
+    }
+
+    static boolean isAscii(long start, long end) {
+        long bits = 0;
+        for (long position = start; position < end; position += 8) {
+            bits |= getWord(position, end);
+        }
+        return (bits & HIGH_BITS) == 0;
+    }
+
+    static long countCodePoints(long start, long end) {
+        long count = end - start;
+        for (long position = start; position < end; position += 8) {
+            long word = getWord(position, end);
+            count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
+        }
+        return count;
+    }
+
+    /** Returns the address {@code count} code points after {@code start}; {@code end} if there are fewer. */
+    static long skip(long start, long end, long count) {
+        long position = start;
+        for (long remaining = count; remaining > 0 && position < end; ) {
+            boolean isAsciiWord = (NativeMemory.getLong(position) & HIGH_BITS) == 0;
+            long step = isAsciiWord ? Math.min(remaining, 8) : 1;
+            position = isAsciiWord ? position + step : findNext(position, end);
+            remaining -= step;
+        }
+        return Math.min(position, end);
+    }
+
+    /** Returns the address {@code count} code points before {@code end}; {@code start} if there are fewer. */
+    static long skipBack(long start, long end, long count) {
+        long position = end;
+        for (long remaining = count; remaining > 0 && position > start; remaining--) {
+            position = findPrevious(start, position);
+        }
+        return position;
+    }
+
+    /** Returns the end of the code point at {@code position}. */
+    static long findNext(long position, long end) {
+        long next = position + 1;
+        while (next < end && isContinuation(next)) {
+            next++;
+        }
+        return next;
+    }
+
+    /** Returns the start of the code point that ends at {@code position}. */
+    static long findPrevious(long start, long position) {
+        long previous = position - 1;
+        while (previous > start && isContinuation(previous)) {
+            previous--;
+        }
+        return previous;
+    }
+
+    /**
+     * Returns the address of the first occurrence of a string, or {@link #NOT_FOUND}. It tests the first and the last
+     * byte at eight positions at once.
+     */
+    static long find(long start, long end, long searchAddress, int searchLength) {
+        if (searchLength == 0) {
+            return start;
+        }
+        long firstBytes = (NativeMemory.getByte(searchAddress) & 0xFF) * LOW_BITS;
+        long lastBytes = (NativeMemory.getByte(searchAddress + searchLength - 1) & 0xFF) * LOW_BITS;
+        long lastStart = end - searchLength;
+        for (long position = start; position <= lastStart; position += 8) {
+            long differences = (NativeMemory.getLong(position) ^ firstBytes)
+                    | (NativeMemory.getLong(position + searchLength - 1) ^ lastBytes);
+            for (long zeros = (differences - LOW_BITS) & ~differences & HIGH_BITS; zeros != 0; zeros &= zeros - 1) {
+                long candidate = position + (Long.numberOfTrailingZeros(zeros) >> 3);
+                if (candidate <= lastStart && Strings.areEqual(candidate, searchAddress, searchLength)) {
+                    return candidate;
+                }
+            }
+        }
+        return NOT_FOUND;
+    }
+
+    /** Returns the number of occurrences of a string that do not overlap; none for the empty string. */
+    static long countOccurrences(long start, long end, long searchAddress, int searchLength) {
+        long count = 0;
+        long position = searchLength == 0 ? NOT_FOUND : find(start, end, searchAddress, searchLength);
+        for (; position != NOT_FOUND; count++) {
+            position = find(position + searchLength, end, searchAddress, searchLength);
+        }
+        return count;
+    }
+
+    private static boolean isContinuation(long position) {
+        return (NativeMemory.getByte(position) & 0xC0) == 0x80;
+    }
+
+    /** Returns the word at {@code position}, with zeros from {@code end} on. */
+    private static long getWord(long position, long end) {
+        long word = NativeMemory.getLong(position);
+        return end - position >= 8 ? word : word & ((1L << ((end - position) * 8)) - 1);
+    }
+}

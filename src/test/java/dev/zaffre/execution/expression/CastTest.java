@@ -1,0 +1,108 @@
+package dev.zaffre.execution.expression;
+
+import static dev.zaffre.execution.expression.ExpressionTester.assertFails;
+import static dev.zaffre.execution.expression.ExpressionTester.createCall;
+import static dev.zaffre.execution.expression.ExpressionTester.createInteger;
+import static dev.zaffre.execution.expression.ExpressionTester.createText;
+import static dev.zaffre.execution.expression.ExpressionTester.evaluateConstant;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Type.Kind;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CastTest {
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            BOOLEAN,   ' YES ',                           true
+            BOOLEAN,   off,                               false
+            SMALLINT,  ' -32768',                         -32768
+            DECIMAL,   -1.005,                            -1.01
+            DECIMAL,   .5e1,                              5.00
+            DOUBLE,    100.0,                             100
+            DOUBLE,    1e15,                              1e+15
+            DOUBLE,    123456789012345,                   123456789012345
+            DOUBLE,    0.00001234,                        1.234e-05
+            DOUBLE,    -0,                                -0
+            DOUBLE,    -inf,                              -Infinity
+            REAL,      1234567,                           1.234567e+06
+            REAL,      0.1,                               0.1
+            DATE,      2024-2-29,                         2024-02-29
+            DATE,      20240229,                          2024-02-29
+            DATE,      2024-02-29 23:59:59,               2024-02-29
+            DATE,      0044-03-15 BC,                     0044-03-15 BC
+            TIMESTAMP, 2024-02-29,                        2024-02-29 00:00:00
+            TIMESTAMP, 2024-02-29T01:02:03.1200004+02:00, 2024-02-29 01:02:03.12
+            TIMESTAMP, 2024-02-29 24:00,                  2024-03-01 00:00:00
+            VARBINARY, \\x00Ff,                           \\x00ff
+            VARBINARY, é\\001\\\\,                        \\xc3a9015c
+            """)
+    void textIsParsedAndPrintedAsInPostgres(Kind kind, String input, String expected) {
+        assertThat(evaluateConstant(ScalarFunction.CAST, Type.VARCHAR, createCast(createText(input), kind)))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "BOOLEAN, maybe",
+        "INTEGER, 1.5",
+        "INTEGER, ''",
+        "DECIMAL, 1e999999999",
+        "DOUBLE, 1d",
+        "DATE, 2023-02-29",
+        "TIMESTAMP, 2024-01-01 25:00",
+        "VARBINARY, \\x1",
+        "VARBINARY, a\\b"
+    })
+    void invalidTextIsNamed(Kind kind, String input) {
+        assertFails(createCast(createText(input), kind), ErrorCode.INVALID_VALUE, "'" + input + "'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2.5, INTEGER, 2",
+        "-3.5, INTEGER, -4",
+        "2.675, DECIMAL, 2.68",
+        "-9.223372036854775808e18, BIGINT, -9223372036854775808"
+    })
+    void doublesRoundAsInPostgres(String input, Kind kind, String expected) {
+        assertThat(ConstantFolder.evaluate(createCast(new Literal(Type.DOUBLE, input), kind))
+                        .text())
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "127.5, TINYINT",
+        "9.223372036854775808e18, BIGINT",
+        "NaN, INTEGER",
+        "Infinity, DECIMAL",
+        "999.995, DECIMAL",
+        "1e39, REAL"
+    })
+    void doublesOutsideTheTargetTypeFail(String input, Kind kind) {
+        assertFails(
+                createCast(new Literal(Type.DOUBLE, input), kind),
+                ErrorCode.ARITHMETIC_ERROR,
+                "out of range for " + kind);
+    }
+
+    @Test
+    void booleansConvertToAndFromIntegers() {
+        assertThat(evaluateConstant(ScalarFunction.CAST, Type.INTEGER, createCast(createInteger(-4), Kind.BOOLEAN)))
+                .isEqualTo(1L);
+        assertFails(createCast(createInteger(1), Kind.DATE), ErrorCode.INVALID_SQL, "BIGINT to DATE");
+    }
+
+    private static Call createCast(Expression operand, Kind kind) {
+        return createCall(
+                ScalarFunction.CAST, kind == Kind.DECIMAL ? Type.decimal(5, 2) : new Type(kind, 0, 0), operand);
+    }
+}
