@@ -3,6 +3,7 @@ package dev.zaffre.columnar;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
 import dev.zaffre.memory.MemoryContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ public final class ScratchVector {
         this.type = type;
         this.memory = memory;
         this.stringBytes = new ByteArena(memory);
+    }
+
+    /** Returns one vector for each of {@code types}. */
+    public static List<ScratchVector> createAll(List<Type> types, MemoryContext memory) {
+        return types.stream().map(type -> new ScratchVector(type, memory)).toList();
     }
 
     public Type getType() {

@@ -29,6 +29,26 @@ public final class Strings {
         }
     }
 
+    /** Returns the bytes of the first {@code count} values of a flat string vector. */
+    public static long sumLengths(Buffer strings, int count) {
+        long byteCount = 0;
+        for (int index = 0; index < count; index++) {
+            byteCount += strings.getLong(2L * index + 1);
+        }
+        return byteCount;
+    }
+
+    /** Copies the first {@code count} values of a flat string vector to consecutive addresses, and points them there. */
+    public static void copyAll(Buffer strings, int count, long targetAddress) {
+        long address = targetAddress;
+        for (int index = 0; index < count; index++) {
+            int length = (int) strings.getLong(2L * index + 1);
+            copy(strings.getLong(2L * index), address, length);
+            strings.setLong(2L * index, address);
+            address += length;
+        }
+    }
+
     public static boolean areEqual(long leftAddress, long rightAddress, int length) {
         int offset = 0;
         for (; offset + 8 <= length; offset += 8) {

@@ -125,7 +125,8 @@ public final class VectorBuilder {
     private void completeAppend(Vector source, int count) {
         Dictionary sourceDictionary = source.dictionary();
         if (sourceDictionary == null && type.getLayout() == Layout.STRING) {
-            copyStringBytes(getSpace(count), count);
+            Buffer strings = getSpace(count);
+            Strings.copyAll(strings, count, stringBytes.allocate(Strings.sumLengths(strings, count)));
         } else if (sourceDictionary != null && dictionary == null) {
             Gather.decodeCodes(sourceDictionary, getSpace(count), count, values, rowCount);
         }
@@ -154,20 +155,6 @@ public final class VectorBuilder {
             int firstRow = hasNulls ? rowCount : 0;
             nulls.slice(firstRow, rowCount + count - firstRow).fill((byte) 0);
             hasNulls = true;
-        }
-    }
-
-    private void copyStringBytes(Buffer strings, int count) {
-        long byteCount = 0;
-        for (int index = 0; index < count; index++) {
-            byteCount += strings.getLong(2L * index + 1);
-        }
-        long address = stringBytes.allocate(byteCount);
-        for (int index = 0; index < count; index++) {
-            int length = (int) strings.getLong(2L * index + 1);
-            Strings.copy(strings.getLong(2L * index), address, length);
-            strings.setLong(2L * index, address);
-            address += length;
         }
     }
 }

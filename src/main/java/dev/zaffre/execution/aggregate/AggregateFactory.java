@@ -1,0 +1,24 @@
+package dev.zaffre.execution.aggregate;
+
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.plan.PlanNode;
+
+/** Runs {@link PlanNode.Aggregate}. Groups are emitted in no particular order. */
+public final class AggregateFactory implements OperatorFactory {
+    private final Aggregation aggregation;
+    private final boolean partial;
+
+    public AggregateFactory(PlanNode.Aggregate node) {
+        aggregation = new Aggregation(node.input().getOutputTypes(), node.keys(), node.calls(), node.getOutputTypes());
+        partial = node.partial();
+    }
+
+    @Override
+    public Operator createOperator(OperatorContext context) {
+        return partial
+                ? new PartialAggregateOperator(aggregation, context)
+                : new FinalAggregateOperator(aggregation, context);
+    }
+}

@@ -1,0 +1,171 @@
+package dev.zaffre.execution.aggregate;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.rows.RowCursor;
+import dev.zaffre.execution.rows.RowPages;
+import dev.zaffre.execution.spill.SpillFile;
+import dev.zaffre.execution.spill.SpillableOutput;
+import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The groups of an aggregation that are in memory. A batch is added in passes, so that cache misses overlap: hash the
+ * keys, probe the index, store the keys of new groups, verify the keys of all, and run one loop for each aggregate.
+ */
+final class GroupTable implements AutoCloseable {
+    private final GroupFormat format;
+    private final long seed;
+    private final MemoryContext memory;
+    private final GroupRows rows;
+    private final RowPages stringPages;
+    private final HashIndex hashIndex;
+    private final DirectIndex directIndex;
+    private final int[] keyIndexes;
+    private final List<ScratchVector> missedKeys;
+    private final long[] groups;
+    private final long[] missedGroups;
+    private final long[] hashes;
+    private final int[] missedRows;
+    private final int[] newRows;
+    private final boolean[] mismatches;
+
+    /** Creates an empty table. Its input must not be partitioned or ordered by the hash with {@code seed}. */
+    GroupTable(GroupFormat format, long seed, OperatorContext context) {
+        this.format = format;
+        this.seed = seed;
+        int batchSize = context.getBatchSize();
+        memory = context.getMemory().createChild();
+        rows = new GroupRows(format.getRowSize(), memory);
+        stringPages = new RowPages(memory);
+        hashIndex = new HashIndex(rows, memory);
+        keyIndexes = IntStream.range(0, format.getKeyTypes().size()).toArray();
+        directIndex = new DirectIndex(keyIndexes.length, batchSize, memory);
+        missedKeys = ScratchVector.createAll(format.getKeyTypes(), memory);
+        groups = new long[batchSize];
+        missedGroups = new long[batchSize];
+        hashes = new long[batchSize];
+        missedRows = new int[batchSize];
+        newRows = new int[batchSize];
+        mismatches = new boolean[batchSize];
+    }
+
+    int getGroupCount() {
+        return rows.getGroupCount();
+    }
+
+    /** Returns whether {@link #tryAdd} would start to grow the index. */
+    boolean needsGrowth(Batch batch) {
+        return hashIndex.getGrowthByteCount(batch.rowCount()) > 0;
+    }
+
+    /** Returns whether the groups must leave memory before {@code batch} is added. A single group never has to. */
+    boolean isFull(Batch batch) {
+        if (getGroupCount() <= 1 || hashIndex.isGrowing()) {
+            return false;
+        }
+        return getGroupCount() >= HashIndex.MAX_GROUP_COUNT
+                || memory.getUsedBytes() >= GroupRows.MAX_BYTE_COUNT
+                || !memory.canGrow(hashIndex.getGrowthByteCount(batch.rowCount()));
+    }
+
+    /** Adds a batch, or does a part of growing the index and returns false; then call it again with the same batch. */
+    boolean tryAdd(Batch batch) {
+        if (!hashIndex.reserve(batch.rowCount())) {
+            return false;
+        }
+        Batch keys = format.selectKeys(batch);
+        if (directIndex.prepare(keys)) {
+            findGroupsDirectly(keys);
+        } else {
+            findGroupsByHash(keys, groups);
+        }
+        format.accumulate(batch, groups, stringPages);
+        return true;
+    }
+
+    /** Adds the group of an aggregation without keys that had no input. */
+    void addEmptyGroup() {
+        rows.createGroup();
+    }
+
+    /** Returns a source of every group, of which there is at least one. It closes the table after the last. */
+    SpillableOutput createOutput(List<ScratchVector> columns, SpillFile file) {
+        return new SpillableOutput(
+                createCursor(rows.createIterator()), memory.getUsedBytes(), this::close, columns, groups.length, file);
+    }
+
+    /** Returns the groups of one of {@code 1 << partitionBits} hash partitions, of which there are at most 64. */
+    RowCursor createPartitionCursor(int partition, int partitionBits) {
+        return createCursor(hashIndex.createPartitionIterator(partition, partitionBits));
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    private RowCursor createCursor(GroupIterator iterator) {
+        return new RowCursor() {
+            @Override
+            public boolean hasRemaining() {
+                return iterator.hasNext();
+            }
+
+            @Override
+            public Batch read(List<ScratchVector> columns, int maxRowCount) {
+                return format.read(groups, iterator.next(groups, maxRowCount), columns);
+            }
+        };
+    }
+
+    private void findGroupsDirectly(Batch keys) {
+        int missCount = directIndex.lookUp(keys.rowCount(), groups, missedRows);
+        if (missCount == 0) {
+            return;
+        }
+        List<Vector> columns = new ArrayList<>(keyIndexes.length);
+        for (int keyIndex : keyIndexes) {
+            columns.add(missedKeys.get(keyIndex).gather(keys.getColumn(keyIndex), missedRows, missCount));
+        }
+        findGroupsByHash(new Batch(missCount, columns), missedGroups);
+        for (int index = 0; index < missCount; index++) {
+            groups[missedRows[index]] = missedGroups[index];
+            directIndex.insert(missedRows[index], missedGroups[index]);
+        }
+    }
+
+    private void findGroupsByHash(Batch keys, long[] target) {
+        int rowCount = keys.rowCount();
+        Hashing.hashRows(keys, keyIndexes, seed, hashes);
+        hashIndex.prefetch(hashes, rowCount, target);
+        for (int keyIndex : keyIndexes) {
+            format.getKeyColumns().get(keyIndex).setInput(keys.getColumn(keyIndex), rowCount);
+        }
+        if (!probeAndVerify(0, rowCount, 0, target)) {
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            for (int skippedCount = 1; mismatches[row]; skippedCount++) {
+                mismatches[row] = false;
+                probeAndVerify(row, row + 1, skippedCount, target);
+            }
+        }
+    }
+
+    /** Returns whether it marked a row in {@link #mismatches}, whose group has the right tag but another key. */
+    private boolean probeAndVerify(int start, int end, int skippedCount, long[] target) {
+        int newCount = hashIndex.probe(hashes, start, end, skippedCount, target, newRows);
+        boolean hasMismatch = false;
+        for (KeyColumn keyColumn : format.getKeyColumns()) {
+            keyColumn.store(newRows, newCount, target, stringPages);
+            hasMismatch |= keyColumn.markMismatches(start, end, target, mismatches);
+        }
+        return hasMismatch;
+    }
+}

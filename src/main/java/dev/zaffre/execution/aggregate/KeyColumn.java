@@ -1,0 +1,142 @@
+package dev.zaffre.execution.aggregate;
+
+import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.rows.RowPages;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
+import org.jspecify.annotations.Nullable;
+
+/** Stores one grouping key of the current batch in new groups, and compares it with the keys of existing groups. */
+final class KeyColumn {
+    private final ValueField field;
+    private final ScratchVector scratch;
+    private Buffer values = Buffer.EMPTY;
+    private @Nullable Buffer nulls;
+    /** Whether the strings belong to a dictionary, which outlives the groups. */
+    private boolean areStringsStable;
+
+    KeyColumn(Type type, FieldAllocator fields, MemoryContext memory) {
+        field = ValueField.allocate(type.getLayout(), fields);
+        scratch = new ScratchVector(type, memory);
+    }
+
+    ValueField getField() {
+        return field;
+    }
+
+    void setInput(Vector vector, int rowCount) {
+        nulls = vector.nulls();
+        areStringsStable = vector.dictionary() != null;
+        if (field.layout() == Layout.DOUBLE) {
+            values = scratch.prepareValues(rowCount);
+            normalizeDoubles(vector.values(), rowCount, values);
+        } else {
+            values = scratch.flatten(vector, rowCount).values();
+        }
+    }
+
+    /** Stores the key of each of the first {@code count} of {@code rows} in its new group. */
+    void store(int[] rows, int count, long[] groups, RowPages stringPages) {
+        switch (field.layout()) {
+            case LONG, DOUBLE -> storeWords(rows, count, groups, 1, 0);
+            case INT128 -> {
+                storeWords(rows, count, groups, 2, 0);
+                storeWords(rows, count, groups, 2, 1);
+            }
+            case STRING -> storeStrings(rows, count, groups, stringPages);
+        }
+    }
+
+    /** Marks the rows from {@code start} to {@code end} whose key is not their group's, and returns whether any is. */
+    boolean markMismatches(int start, int end, long[] groups, boolean[] mismatches) {
+        return switch (field.layout()) {
+            case LONG, DOUBLE -> compareWords(start, end, groups, 1, 0, mismatches);
+            case INT128 -> {
+                boolean hasLowMismatch = compareWords(start, end, groups, 2, 0, mismatches);
+                yield compareWords(start, end, groups, 2, 1, mismatches) || hasLowMismatch;
+            }
+            case STRING -> compareStrings(start, end, groups, mismatches);
+        };
+    }
+
+    private static void normalizeDoubles(Buffer source, int rowCount, Buffer target) {
+        for (int row = 0; row < rowCount; row++) {
+            target.setLong(row, Hashing.normalizeDouble(source.getDouble(row)));
+        }
+    }
+
+    /** Returns 0 for NULL, and -1 otherwise. */
+    private static long getPresenceMask(@Nullable Buffer nulls, int row) {
+        return nulls == null ? -1 : nulls.getByte(row) - 1;
+    }
+
+    private void storeWords(int[] rows, int count, long[] groups, long wordCount, int wordIndex) {
+        int offset = field.offset() + 8 * wordIndex;
+        for (int index = 0; index < count; index++) {
+            int row = rows[index];
+            long presenceMask = getPresenceMask(nulls, row);
+            NativeMemory.setLong(groups[row] + offset, values.getLong(wordCount * row + wordIndex) & presenceMask);
+            NativeMemory.setByte(groups[row] + field.presenceOffset(), (byte) -presenceMask);
+        }
+    }
+
+    private void storeStrings(int[] rows, int count, long[] groups, RowPages stringPages) {
+        for (int index = 0; index < count; index++) {
+            int row = rows[index];
+            long presenceMask = getPresenceMask(nulls, row);
+            long address = values.getLong(2L * row);
+            int length = (int) (values.getLong(2L * row + 1) & presenceMask);
+            if (!areStringsStable) {
+                long copyAddress = stringPages.allocate(length);
+                Strings.copy(address, copyAddress, length);
+                address = copyAddress;
+            }
+            NativeMemory.setLong(groups[row] + field.offset(), address);
+            NativeMemory.setInt(groups[row] + field.lengthOffset(), length);
+            NativeMemory.setByte(groups[row] + field.presenceOffset(), (byte) -presenceMask);
+        }
+    }
+
+    private boolean compareWords(
+            int start, int end, long[] groups, long wordCount, int wordIndex, boolean[] mismatches) {
+        Buffer words = values;
+        Buffer nullFlags = nulls;
+        int offset = field.offset() + 8 * wordIndex;
+        int presenceOffset = field.presenceOffset();
+        boolean hasMismatch = false;
+        for (int row = start; row < end; row++) {
+            long presenceMask = getPresenceMask(nullFlags, row);
+            long word = words.getLong(wordCount * row + wordIndex) & presenceMask;
+            long difference = (NativeMemory.getLong(groups[row] + offset) ^ word)
+                    | (NativeMemory.getByte(groups[row] + presenceOffset) + presenceMask);
+            if (difference != 0) {
+                mismatches[row] = true;
+                hasMismatch = true;
+            }
+        }
+        return hasMismatch;
+    }
+
+    private boolean compareStrings(int start, int end, long[] groups, boolean[] mismatches) {
+        boolean hasMismatch = false;
+        for (int row = start; row < end; row++) {
+            long presenceMask = getPresenceMask(nulls, row);
+            int length = (int) (values.getLong(2L * row + 1) & presenceMask);
+            long address = values.getLong(2L * row);
+            long groupAddress = NativeMemory.getLong(groups[row] + field.offset());
+            if (NativeMemory.getByte(groups[row] + field.presenceOffset()) != -presenceMask
+                    || NativeMemory.getInt(groups[row] + field.lengthOffset()) != length
+                    || (address != groupAddress && !Strings.areEqual(address, groupAddress, length))) {
+                mismatches[row] = true;
+                hasMismatch = true;
+            }
+        }
+        return hasMismatch;
+    }
+}

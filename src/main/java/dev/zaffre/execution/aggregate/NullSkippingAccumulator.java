@@ -1,0 +1,52 @@
+package dev.zaffre.execution.aggregate;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.rows.RowPages;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+
+/** An accumulator that ignores NULL inputs. It removes them first, so that the kernels need not check for them. */
+abstract class NullSkippingAccumulator implements Accumulator {
+    private final int argumentIndex;
+    private final ScratchVector selectedValues;
+    private int[] selectedRows = new int[0];
+    private long[] selectedGroups = new long[0];
+
+    NullSkippingAccumulator(int argumentIndex, Type argumentType, MemoryContext memory) {
+        this.argumentIndex = argumentIndex;
+        selectedValues = new ScratchVector(argumentType, memory);
+    }
+
+    /** Adds the first {@code count} of {@code values}, none of which is NULL, to their groups. */
+    abstract void addValues(Vector values, int count, long[] groups, RowPages stringPages);
+
+    @Override
+    public final void add(Batch batch, long[] groups, RowPages stringPages) {
+        Vector argument = batch.getColumn(argumentIndex);
+        Buffer nulls = argument.nulls();
+        if (nulls == null) {
+            addValues(argument, batch.rowCount(), groups, stringPages);
+            return;
+        }
+        if (selectedRows.length < batch.rowCount()) {
+            selectedRows = new int[groups.length];
+            selectedGroups = new long[groups.length];
+        }
+        int count = selectRows(nulls, batch.rowCount(), groups, selectedRows, selectedGroups);
+        Vector values = new Vector(argument.type(), argument.values(), null, argument.dictionary());
+        addValues(selectedValues.gather(values, selectedRows, count), count, selectedGroups, stringPages);
+    }
+
+    private static int selectRows(Buffer nulls, int rowCount, long[] groups, int[] rows, long[] selectedGroups) {
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            rows[count] = row;
+            selectedGroups[count] = groups[row];
+            count += 1 - nulls.getByte(row);
+        }
+        return count;
+    }
+}

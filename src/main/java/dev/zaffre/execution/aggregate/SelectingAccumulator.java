@@ -1,0 +1,57 @@
+package dev.zaffre.execution.aggregate;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.rows.RowPages;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.AggregateCall;
+
+/** MIN, MAX and ANY_VALUE. */
+final class SelectingAccumulator extends NullSkippingAccumulator {
+    private final SelectedValue state;
+    /** The sign of the comparison with which an input replaces the group's value; 0 if it never does. */
+    private final int replacingSign;
+
+    SelectingAccumulator(AggregateCall call, int replacingSign, FieldAllocator fields, MemoryContext memory) {
+        super(call.argumentIndex(), call.type(), memory);
+        this.replacingSign = replacingSign;
+        state = SelectedValue.allocate(call.type().getLayout(), fields);
+    }
+
+    @Override
+    void addValues(Vector values, int count, long[] groups, RowPages stringPages) {
+        ValueField field = state.field();
+        if (field.layout() == Layout.LONG && replacingSign != 0) {
+            addLongs(values.values(), count, groups, field, replacingSign < 0 ? -1 : 0);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            long group = groups[row];
+            if (!field.isPresent(group)
+                    || (replacingSign != 0 && Integer.signum(state.compare(values, row, group)) == replacingSign)) {
+                state.store(values, row, group, stringPages);
+            }
+        }
+    }
+
+    @Override
+    public Vector read(long[] groups, int count, ScratchVector target) {
+        return state.field().read(groups, count, target);
+    }
+
+    /** Keeps the value that is largest after XOR with {@code inversion}. */
+    private static void addLongs(Buffer values, int count, long[] groups, ValueField field, long inversion) {
+        for (int row = 0; row < count; row++) {
+            long group = groups[row];
+            long value = values.getLong(row);
+            if (!field.isPresent(group)
+                    || (value ^ inversion) > (NativeMemory.getLong(group + field.offset()) ^ inversion)) {
+                NativeMemory.setLong(group + field.offset(), value);
+                field.setPresent(group);
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.zaffre.execution.sort;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.SortKey;
+
+/**
+ * One sort key of a {@link RowBuffer} as a sequence of 64-bit digits, most significant first: the null flag, then one
+ * digit for a long or a double, two for a 128-bit integer, and one for each chunk of a string.
+ */
+final class KeyDigits {
+    private static final int NULL_DIGIT = -1;
+
+    private final RowColumn column;
+    private final Layout layout;
+    private final int offset;
+    private final boolean hasNulls;
+    private final boolean nullsFirst;
+    private final boolean descending;
+
+    KeyDigits(SortKey key, RowBuffer rows) {
+        column = rows.getColumn(key.columnIndex());
+        layout = column.getLayout();
+        offset = column.getOffset();
+        hasNulls = column.hasNulls();
+        nullsFirst = key.nullsFirst();
+        descending = key.descending();
+    }
+
+    int getFirstDigitIndex() {
+        return hasNulls ? NULL_DIGIT : 0;
+    }
+
+    /** Returns whether rows sort by the descending signed value of a digit. */
+    boolean isDescending(int digitIndex) {
+        return digitIndex == NULL_DIGIT ? nullsFirst : descending;
+    }
+
+    /** Returns whether a digit follows {@code digitIndex} in a set of rows whose digits there OR to {@code union}. */
+    boolean hasNextDigit(int digitIndex, long union) {
+        return digitIndex == NULL_DIGIT
+                || (layout == Layout.INT128 && digitIndex == 0)
+                || (layout == Layout.STRING && (union & KeyWords.CONTINUATION_BIT) != 0);
+    }
+
+    /** Stores one digit of the rows from {@code start} to {@code end} at the same indexes of {@code digits}. */
+    void loadDigits(SortEntries entries, int start, int end, int digitIndex, Buffer digits) {
+        if (layout == Layout.LONG && !hasNulls) {
+            loadLongs(entries, start, end, offset, digits);
+            return;
+        }
+        for (int index = start; index < end; index++) {
+            digits.setLong(index, getDigit(entries.getRow(index), digitIndex));
+        }
+    }
+
+    int compareRows(long leftRow, long rightRow) {
+        for (int digitIndex = getFirstDigitIndex(); ; digitIndex++) {
+            long left = getDigit(leftRow, digitIndex);
+            long right = getDigit(rightRow, digitIndex);
+            if (left != right) {
+                return (left < right) == isDescending(digitIndex) ? 1 : -1;
+            }
+            if (!hasNextDigit(digitIndex, left)) {
+                return 0;
+            }
+        }
+    }
+
+    private static void loadLongs(SortEntries entries, int start, int end, int offset, Buffer digits) {
+        for (int index = start; index < end; index++) {
+            digits.setLong(index, NativeMemory.getLong(entries.getRow(index) + offset));
+        }
+    }
+
+    private long getDigit(long row, int digitIndex) {
+        long nullFlag = column.getNullFlag(row);
+        return digitIndex == NULL_DIGIT ? nullFlag : getValueDigit(row, digitIndex) & (nullFlag - 1);
+    }
+
+    private long getValueDigit(long row, int digitIndex) {
+        if (layout == Layout.STRING) {
+            return KeyWords.encodeChunk(column.getStringAddress(row), column.getStringLength(row), digitIndex);
+        }
+        long word = NativeMemory.getLong(row + offset);
+        if (layout == Layout.INT128) {
+            return digitIndex == 0 ? NativeMemory.getLong(row + offset + 8) : word ^ Long.MIN_VALUE;
+        }
+        return layout == Layout.DOUBLE ? KeyWords.encodeDouble(Double.longBitsToDouble(word)) : word;
+    }
+}

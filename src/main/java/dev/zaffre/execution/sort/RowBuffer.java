@@ -1,0 +1,187 @@
+package dev.zaffre.execution.sort;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.rows.RowPages;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The rows of a sort, in row-major form, so that reading a row in sorted order misses the cache once or twice instead of
+ * once for each column. A row is a null bitmap, the field of each {@link RowColumn}, and the bytes of its strings.
+ */
+final class RowBuffer implements AutoCloseable {
+    /** Columns are copied for this many rows at a time, which stay in the L1 cache meanwhile. */
+    private static final int BLOCK_ROW_COUNT = 256;
+
+    private static final int ADDRESS_CHUNK_SIZE = 256 << 10;
+
+    private final MemoryContext memory;
+    private final RowPages pages;
+    private final List<RowColumn> columns = new ArrayList<>();
+    private final int bitmapSize;
+    private final int fixedSize;
+    private final long[] blockRows = new long[BLOCK_ROW_COUNT];
+    private final long[] blockSizes = new long[BLOCK_ROW_COUNT];
+    private final List<Buffer> addressChunks = new ArrayList<>();
+    private int rowCount;
+    private long totalRowSize;
+
+    RowBuffer(List<Type> types, MemoryContext parentMemory) {
+        memory = parentMemory.createChild();
+        pages = new RowPages(memory);
+        bitmapSize = types.size() / 8 + 1;
+        int offset = bitmapSize;
+        for (Type type : types) {
+            columns.add(new RowColumn(type, columns.size(), offset));
+            offset += columns.getLast().getFieldSize();
+        }
+        fixedSize = offset;
+    }
+
+    /** Returns the memory that is freed with the rows. */
+    MemoryContext getMemory() {
+        return memory;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    RowColumn getColumn(int columnIndex) {
+        return columns.get(columnIndex);
+    }
+
+    /** Returns the address of the row that was appended as number {@code rowIndex}. */
+    long getAddress(int rowIndex) {
+        return addressChunks.get(rowIndex / (ADDRESS_CHUNK_SIZE / 8)).getLong(rowIndex % (ADDRESS_CHUNK_SIZE / 8));
+    }
+
+    /** Frees what {@link #getAddress} needs. */
+    void freeAddresses() {
+        addressChunks.forEach(memory::free);
+        addressChunks.clear();
+    }
+
+    /** Copies a batch; {@code scratch} holds the strings of dictionaries other than a column's first. */
+    void append(Batch batch, List<ScratchVector> scratch) {
+        List<Vector> inlineVectors = new ArrayList<>();
+        int[] inlineOffsets = new int[columns.size()];
+        for (int index = 0; index < columns.size(); index++) {
+            if (columns.get(index).prepareAppend(batch.getColumn(index))) {
+                inlineOffsets[inlineVectors.size()] = columns.get(index).getOffset();
+                inlineVectors.add(scratch.get(index).flatten(batch.getColumn(index), batch.rowCount()));
+            }
+        }
+        Batch inlineBatch = new Batch(batch.rowCount(), inlineVectors);
+        for (int firstRow = 0; firstRow < batch.rowCount(); ) {
+            int count = Math.min(BLOCK_ROW_COUNT - rowCount % BLOCK_ROW_COUNT, batch.rowCount() - firstRow);
+            appendBlock(batch.slice(firstRow, count), inlineBatch.slice(firstRow, count), inlineOffsets);
+            firstRow += count;
+        }
+    }
+
+    /** Copies {@code count} rows, those of {@code entries} from {@code firstIndex} on, to {@code scratch}. */
+    Batch gather(SortEntries entries, int firstIndex, int count, List<ScratchVector> scratch) {
+        List<Vector> vectors = new ArrayList<>(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            vectors.add(columns.get(index).prepareOutput(scratch.get(index), count));
+        }
+        for (int firstRow = 0; firstRow < count; firstRow += BLOCK_ROW_COUNT) {
+            int blockCount = Math.min(BLOCK_ROW_COUNT, count - firstRow);
+            prefetchRows(entries, firstIndex + firstRow, blockCount);
+            for (int index = 0; index < columns.size(); index++) {
+                Vector target = vectors.get(index).slice(firstRow, blockCount);
+                columns.get(index).gather(blockRows, blockCount, scratch.get(index), target);
+            }
+        }
+        return new Batch(count, vectors);
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    private void appendBlock(Batch block, Batch inlineBlock, int[] inlineOffsets) {
+        int count = block.rowCount();
+        Buffer[] inlineStrings = new Buffer[inlineBlock.columns().size()];
+        Arrays.fill(blockSizes, 0, count, fixedSize);
+        for (int index = 0; index < inlineStrings.length; index++) {
+            inlineStrings[index] = inlineBlock.getColumn(index).values();
+            addLengths(inlineStrings[index], count, blockSizes);
+        }
+        allocateRows(count, prepareAddresses(count));
+        if (inlineStrings.length > 0) {
+            storeInlineStrings(inlineStrings, inlineOffsets, count);
+        }
+        for (int offset = 0; offset < bitmapSize; offset++) {
+            clearBytes(blockRows, count, offset);
+        }
+        for (int index = 0; index < columns.size(); index++) {
+            columns.get(index).store(block.getColumn(index), blockRows, count);
+        }
+        rowCount += count;
+    }
+
+    /** Returns the space for {@code count} more addresses. A block never spans two chunks. */
+    private Buffer prepareAddresses(int count) {
+        long offset = 8L * rowCount % ADDRESS_CHUNK_SIZE;
+        if (offset == 0) {
+            addressChunks.add(memory.allocate(rowCount == 0 ? 8 * BLOCK_ROW_COUNT : ADDRESS_CHUNK_SIZE));
+        }
+        addressChunks.add(memory.grow(addressChunks.removeLast(), offset + 8L * count));
+        return addressChunks.getLast().slice(offset, 8L * count);
+    }
+
+    private static void addLengths(Buffer strings, int count, long[] sizes) {
+        for (int index = 0; index < count; index++) {
+            sizes[index] += strings.getLong(2L * index + 1);
+        }
+    }
+
+    private void allocateRows(int count, Buffer addresses) {
+        for (int index = 0; index < count; index++) {
+            blockRows[index] = pages.allocate(blockSizes[index]);
+            addresses.setLong(index, blockRows[index]);
+            totalRowSize += blockSizes[index];
+        }
+    }
+
+    /** Works row by row, and before the other fields are stored, because a copy overwrites the bytes after it. */
+    private void storeInlineStrings(Buffer[] inlineStrings, int[] inlineOffsets, int count) {
+        for (int index = 0; index < count; index++) {
+            long row = blockRows[index];
+            long offsetInRow = fixedSize;
+            for (int column = 0; column < inlineStrings.length; column++) {
+                long length = inlineStrings[column].getLong(2L * index + 1);
+                Strings.copy(inlineStrings[column].getLong(2L * index), row + offsetInRow, (int) length);
+                NativeMemory.setLong(row + inlineOffsets[column], RowColumn.encodeInlineString(offsetInRow, length));
+                offsetInRow += length;
+            }
+        }
+    }
+
+    private static void clearBytes(long[] rows, int count, int offset) {
+        for (int index = 0; index < count; index++) {
+            NativeMemory.setByte(rows[index] + offset, (byte) 0);
+        }
+    }
+
+    /** Loads both ends of each row in a loop without dependencies, so that the cache misses overlap. */
+    private void prefetchRows(SortEntries entries, int firstIndex, int count) {
+        long lastOffset = Math.min(totalRowSize / rowCount - 1, fixedSize + Buffer.PADDING - 1);
+        for (int index = 0; index < count; index++) {
+            long row = entries.getRow(firstIndex + index);
+            blockRows[index] = row;
+            blockSizes[index] = NativeMemory.getByte(row) + NativeMemory.getByte(row + lastOffset);
+        }
+    }
+}

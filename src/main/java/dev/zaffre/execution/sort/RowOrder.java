@@ -1,0 +1,136 @@
+package dev.zaffre.execution.sort;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.SortKey;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A sort order over the rows of batches. A row has two prefix words: if the prefixes of two rows differ, their signed,
+ * lexicographic order is the order of the rows, and otherwise {@link #compareRows} decides.
+ */
+final class RowOrder {
+    private final SortKey[] keys;
+
+    RowOrder(List<SortKey> order) {
+        keys = order.toArray(SortKey[]::new);
+    }
+
+    int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
+        for (SortKey key : keys) {
+            Vector leftColumn = left.getColumn(key.columnIndex());
+            Vector rightColumn = right.getColumn(key.columnIndex());
+            boolean isLeftNull = leftColumn.isNull(leftRow);
+            if (isLeftNull != rightColumn.isNull(rightRow)) {
+                return isLeftNull == key.nullsFirst() ? -1 : 1;
+            }
+            int comparison = isLeftNull ? 0 : compareValues(leftColumn, leftRow, rightColumn, rightRow);
+            if (comparison != 0) {
+                return key.descending() ? -comparison : comparison;
+            }
+        }
+        return 0;
+    }
+
+    /** Stores the first prefix word of each row. */
+    void computeFirstWords(Batch batch, long[] words) {
+        if (keys.length == 0) {
+            Arrays.fill(words, 0, batch.rowCount(), 0);
+        } else {
+            encodeKey(batch, keys[0], 0, words);
+        }
+    }
+
+    /** Stores the second prefix word of each row: the second key if the first word holds the whole first key. */
+    void computeSecondWords(Batch batch, long[] firstWords, long[] words) {
+        int rowCount = batch.rowCount();
+        if (keys.length > 0 && batch.getColumn(keys[0].columnIndex()).getLayout() == Layout.STRING) {
+            encodeKey(batch, keys[0], 1, words);
+        } else if (keys.length > 1) {
+            encodeKey(batch, keys[1], 0, words);
+            clearAfterAmbiguousWords(firstWords, rowCount, words);
+        } else {
+            Arrays.fill(words, 0, rowCount, 0);
+        }
+    }
+
+    private static int compareValues(Vector left, int leftRow, Vector right, int rightRow) {
+        return switch (left.getLayout()) {
+            case LONG -> Long.compare(left.getLong(leftRow), right.getLong(rightRow));
+            case DOUBLE ->
+                Long.compare(
+                        KeyWords.encodeDouble(left.getDouble(leftRow)),
+                        KeyWords.encodeDouble(right.getDouble(rightRow)));
+            case INT128 -> {
+                int comparison = Long.compare(left.getHigh(leftRow), right.getHigh(rightRow));
+                yield comparison != 0 ? comparison : Long.compareUnsigned(left.getLow(leftRow), right.getLow(rightRow));
+            }
+            case STRING ->
+                Strings.compare(
+                        left.getStringAddress(leftRow),
+                        left.getStringLength(leftRow),
+                        right.getStringAddress(rightRow),
+                        right.getStringLength(rightRow));
+        };
+    }
+
+    private static void encodeKey(Batch batch, SortKey key, int chunkIndex, long[] words) {
+        Vector column = batch.getColumn(key.columnIndex());
+        int rowCount = batch.rowCount();
+        long inversion = key.descending() ? -1 : 0;
+        switch (column.getLayout()) {
+            case LONG -> encodeLongs(column.values(), rowCount, inversion, words);
+            case DOUBLE -> encodeDoubles(column.values(), rowCount, inversion, words);
+            case INT128 -> encodeInt128s(column, rowCount, inversion, words);
+            case STRING -> encodeStrings(column, rowCount, chunkIndex, inversion, words);
+        }
+        Buffer nulls = column.nulls();
+        if (nulls != null) {
+            encodeNulls(nulls, rowCount, key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE, words);
+        }
+    }
+
+    private static void encodeLongs(Buffer values, int rowCount, long inversion, long[] words) {
+        for (int row = 0; row < rowCount; row++) {
+            words[row] = values.getLong(row) ^ inversion;
+        }
+    }
+
+    private static void encodeDoubles(Buffer values, int rowCount, long inversion, long[] words) {
+        for (int row = 0; row < rowCount; row++) {
+            words[row] = KeyWords.encodeDouble(values.getDouble(row)) ^ inversion;
+        }
+    }
+
+    private static void encodeInt128s(Vector column, int rowCount, long inversion, long[] words) {
+        for (int row = 0; row < rowCount; row++) {
+            words[row] = KeyWords.saturateInt128(column.getLow(row), column.getHigh(row)) ^ inversion;
+        }
+    }
+
+    private static void encodeStrings(Vector column, int rowCount, int chunkIndex, long inversion, long[] words) {
+        for (int row = 0; row < rowCount; row++) {
+            words[row] = KeyWords.encodeChunk(column.getStringAddress(row), column.getStringLength(row), chunkIndex)
+                    ^ inversion;
+        }
+    }
+
+    private static void encodeNulls(Buffer nulls, int rowCount, long nullWord, long[] words) {
+        for (int row = 0; row < rowCount; row++) {
+            words[row] ^= (words[row] ^ nullWord) & -(long) nulls.getByte(row);
+        }
+    }
+
+    /** The two extreme words also stand for NULL and for saturated values, so the second key must not order them. */
+    private static void clearAfterAmbiguousWords(long[] firstWords, int rowCount, long[] secondWords) {
+        for (int row = 0; row < rowCount; row++) {
+            if (firstWords[row] == Long.MIN_VALUE || firstWords[row] == Long.MAX_VALUE) {
+                secondWords[row] = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.zaffre.execution.sort;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Rejects the rows that cannot be among the first N, because N rows up to a threshold row are known. */
+final class ThresholdFilter {
+    private final RowOrder order;
+    private final BatchBuilder thresholdBuilder;
+    private final List<ScratchVector> columns;
+    private final long[] words;
+    private final int[] selectedRows;
+    private long thresholdWord;
+
+    ThresholdFilter(List<Type> types, RowOrder order, int batchSize, MemoryContext memory) {
+        this.order = order;
+        thresholdBuilder = new BatchBuilder(types, memory);
+        columns = ScratchVector.createAll(types, memory);
+        words = new long[batchSize];
+        selectedRows = new int[batchSize];
+    }
+
+    /** Copies the only row of {@code threshold}. */
+    void setThreshold(Batch threshold) {
+        thresholdBuilder.reset();
+        thresholdBuilder.append(threshold);
+        order.computeFirstWords(threshold, words);
+        thresholdWord = words[0];
+    }
+
+    /** Returns the rows of {@code batch} that sort before the threshold; there may be none. */
+    Batch filter(Batch batch) {
+        order.computeFirstWords(batch, words);
+        int candidateCount = selectCandidates(words, batch.rowCount(), thresholdWord, selectedRows);
+        Batch threshold = thresholdBuilder.build(Batch.NO_SOURCE);
+        int count = 0;
+        for (int index = 0; index < candidateCount; index++) {
+            int row = selectedRows[index];
+            if (words[row] < thresholdWord || order.compareRows(batch, row, threshold, 0) < 0) {
+                selectedRows[count++] = row;
+            }
+        }
+        if (count == batch.rowCount()) {
+            return batch;
+        }
+        List<Vector> selectedColumns = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            selectedColumns.add(columns.get(index).gather(batch.getColumn(index), selectedRows, count));
+        }
+        return new Batch(count, selectedColumns);
+    }
+
+    private static int selectCandidates(long[] words, int rowCount, long thresholdWord, int[] rows) {
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (words[row] <= thresholdWord) {
+                rows[count++] = row;
+            }
+        }
+        return count;
+    }
+}

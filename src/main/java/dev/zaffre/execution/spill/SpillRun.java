@@ -1,0 +1,32 @@
+package dev.zaffre.execution.spill;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A sequence of batches in a {@link SpillFile}, such as a sorted run or a hash partition. */
+public final class SpillRun {
+    /** The location of one encoded batch. */
+    record Frame(long position, int byteCount) {}
+
+    private final List<Frame> frames = new ArrayList<>();
+    private long readerByteCount;
+
+    public boolean isEmpty() {
+        return frames.isEmpty();
+    }
+
+    /** Returns an estimate of the memory that a {@link SpillReader} of this run needs. */
+    public long getReaderByteCount() {
+        return readerByteCount;
+    }
+
+    List<Frame> getFrames() {
+        return frames;
+    }
+
+    void addFrame(Frame frame, long decodedByteCount) {
+        frames.add(frame);
+        readerByteCount = Math.max(
+                readerByteCount, (SpillReader.READ_AHEAD_FRAME_COUNT + 1L) * frame.byteCount() + decodedByteCount);
+    }
+}
