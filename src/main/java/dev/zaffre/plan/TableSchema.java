@@ -10,13 +10,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version identifies the content; no other content of any table has had it
  * @param lookupKey the unique key column of a lookup table; absent for a stored table
+ * @param failure why the table's files could not be imported; a query that names the table fails with DATA_CORRUPT
  */
 public record TableSchema(
         String name,
         String version,
         List<TableColumn> columns,
         long rowCount,
-        @Nullable String lookupKey) {
+        @Nullable String lookupKey,
+        @Nullable String failure) {
+
+    public TableSchema(
+            String name, String version, List<TableColumn> columns, long rowCount, @Nullable String lookupKey) {
+        this(name, version, columns, rowCount, lookupKey, null);
+    }
 
     /**
      * A column and its statistics, which are estimates and never decide a result.

@@ -1,0 +1,224 @@
+package dev.zaffre.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.CatalogState.Import;
+import dev.zaffre.storage.manifest.ContentHash;
+import dev.zaffre.storage.manifest.DataFile;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.MetadataCodec;
+import dev.zaffre.storage.manifest.RoundRobinPlacement;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a directory of tables to the disks of a stopped cluster on this machine. A table whose source files have not
+ * changed since the last import keeps its state, also if a table command has replaced or dropped it since.
+ */
+public final class LocalImport {
+    private record ImportedTable(
+            String name,
+            Import source,
+            @Nullable String manifestId,
+            @Nullable String failure) {}
+
+    private interface IoAction<T> {
+        void apply(T item) throws IOException;
+    }
+
+    private final Map<String, StorageDirectory> workers = new LinkedHashMap<>();
+    private final List<StorageDirectory> nodes = new ArrayList<>();
+    private final int replicaCount;
+    private final Map<String, byte[]> newManifestsById = new ConcurrentHashMap<>();
+
+    /** {@code workerDirectories} maps worker ids to node directories, and its order decides the placement. */
+    public LocalImport(Map<String, Path> workerDirectories, List<Path> coordinatorDirectories, int replicaCount) {
+        workerDirectories.forEach((workerId, directory) -> workers.put(workerId, new StorageDirectory(directory)));
+        coordinatorDirectories.forEach(directory -> nodes.add(new StorageDirectory(directory)));
+        nodes.addAll(workers.values());
+        this.replicaCount = replicaCount;
+    }
+
+    /**
+     * Imports each subdirectory of {@code dataDirectory} as a table. Returns a message for each table that could not be
+     * read; queries on such a table fail with DATA_CORRUPT, and the other tables work.
+     */
+    public List<String> importTables(Path dataDirectory, Set<String> skippedTableNames) {
+        CatalogState previous = nodes.stream()
+                .map(StorageDirectory::readCatalog)
+                .max(Comparator.comparingLong(CatalogState::generation))
+                .orElseThrow();
+        try {
+            List<ImportedTable> tables = listTableDirectories(dataDirectory, skippedTableNames).parallelStream()
+                    .map(directory -> importTable(directory, previous))
+                    .toList();
+            publishCatalog(createCatalog(previous, tables));
+            return tables.stream()
+                    .filter(table -> table.failure() != null)
+                    .map(table -> "Table " + table.name() + " cannot be queried. " + table.failure())
+                    .toList();
+        } catch (UncheckedIOException e) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE, "Cannot import " + dataDirectory + ": " + e.getCause(), e);
+        }
+    }
+
+    private static List<Path> listTableDirectories(Path dataDirectory, Set<String> skippedTableNames) {
+        try (Stream<Path> paths = Files.list(dataDirectory)) {
+            return paths.filter(path -> Files.isDirectory(path) && !SourceTable.isHidden(path))
+                    .filter(path -> skippedTableNames.stream().noneMatch(getTableName(path)::equalsIgnoreCase))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION, "Cannot list the data directory " + dataDirectory + ": " + e, e);
+        }
+    }
+
+    private static String getTableName(Path directory) {
+        return String.valueOf(directory.getFileName());
+    }
+
+    private ImportedTable importTable(Path directory, CatalogState previous) {
+        String name = getTableName(directory);
+        String fingerprint = "";
+        Manifest manifest;
+        try {
+            fingerprint = computeFingerprint(directory);
+            Import last = previous.imports().get(name);
+            String currentId = previous.manifestIds().get(name);
+            if (last != null
+                    && last.sourceFingerprint().equals(fingerprint)
+                    && (!last.manifestId().equals(currentId) || isComplete(last.manifestId()))) {
+                return new ImportedTable(name, last, currentId, null);
+            }
+            manifest = copyTable(SourceTable.open(name, directory));
+        } catch (ZaffreException e) {
+            manifest = Manifest.ofFailure(name, e.getMessage());
+        }
+        try {
+            byte[] bytes = MetadataCodec.encode(manifest);
+            String manifestId = ContentHash.compute(bytes);
+            newManifestsById.put(manifestId, bytes);
+            return new ImportedTable(
+                    name,
+                    new Import(fingerprint, manifestId),
+                    manifestId,
+                    manifest.schema().failure());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String computeFingerprint(Path directory) {
+        StringBuilder description = new StringBuilder();
+        for (Path path : SourceTable.listFiles(directory)) {
+            File file = path.toFile();
+            description.append(List.of(file.getAbsolutePath(), file.length(), file.lastModified()));
+        }
+        return ContentHash.compute(description.toString());
+    }
+
+    private Manifest copyTable(SourceTable table) {
+        Manifest manifest = assignWorkers(table.createManifest());
+        forEachInParallel(IntStream.range(0, manifest.entries().size()).boxed().toList(), fileIndex -> {
+            SourceFile file = table.getFiles().get(fileIndex);
+            for (String workerId : manifest.entries().get(fileIndex).workerIds()) {
+                if (!hasCopy(workerId, file.file())) {
+                    file.copyTo(requireNonNull(workers.get(workerId)));
+                }
+            }
+        });
+        return manifest;
+    }
+
+    private Manifest assignWorkers(Manifest manifest) {
+        return RoundRobinPlacement.assignWorkers(manifest, List.copyOf(workers.keySet()), replicaCount);
+    }
+
+    /** Returns whether the manifest has the placement of this import, and every copy exists. */
+    private boolean isComplete(String manifestId) {
+        Manifest manifest;
+        try {
+            manifest = MetadataCodec.decode(findManifest(manifestId), Manifest.class);
+        } catch (IOException e) {
+            return false;
+        }
+        return manifest.schema().failure() == null
+                && assignWorkers(manifest).equals(manifest)
+                && manifest.entries().stream()
+                        .allMatch(entry -> entry.workerIds().stream().allMatch(id -> hasCopy(id, entry.file())));
+    }
+
+    /** Checks only the size and that the copy is not newer than its index; the worker verifies the content. */
+    private boolean hasCopy(String workerId, DataFile file) {
+        StorageDirectory directory = requireNonNull(workers.get(workerId));
+        File data = directory.resolve(StorageDirectory.getDataName(file.id())).toFile();
+        File index = directory.resolve(StorageDirectory.getIndexName(file.id())).toFile();
+        return data.length() == file.size()
+                && data.lastModified() <= index.lastModified()
+                && directory.readIndex(file.id()) != null;
+    }
+
+    private byte[] findManifest(String manifestId) throws IOException {
+        byte[] created = newManifestsById.get(manifestId);
+        if (created != null) {
+            return created;
+        }
+        return nodes.stream()
+                .map(node -> node.readManifestBytes(manifestId))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow(() -> new IOException("no node has the manifest " + manifestId));
+    }
+
+    private CatalogState createCatalog(CatalogState previous, List<ImportedTable> tables) {
+        Map<String, String> manifestIds = new HashMap<>(previous.manifestIds());
+        previous.imports().forEach((name, last) -> manifestIds.remove(name, last.manifestId()));
+        Map<String, Import> imports = new HashMap<>();
+        for (ImportedTable table : tables) {
+            imports.put(table.name(), table.source());
+            if (table.manifestId() != null) {
+                manifestIds.put(table.name(), table.manifestId());
+            }
+        }
+        return new CatalogState(previous.generation() + 1, List.copyOf(workers.keySet()), manifestIds, imports);
+    }
+
+    private void publishCatalog(CatalogState catalog) {
+        forEachInParallel(List.copyOf(catalog.manifestIds().values()), manifestId -> {
+            byte[] bytes = findManifest(manifestId);
+            forEachInParallel(nodes, node -> node.writeManifest(bytes));
+        });
+        forEachInParallel(nodes, node -> node.writeCatalog(catalog));
+    }
+
+    private static <T> void forEachInParallel(List<T> items, IoAction<T> action) {
+        items.parallelStream().forEach(item -> {
+            try {
+                action.apply(item);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+}

@@ -1,0 +1,126 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.storage.manifest.DataFile;
+import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.Partitions;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.manifest.ValueOrder;
+import dev.zaffre.storage.parquet.ChunkDecoder;
+import dev.zaffre.storage.parquet.ChunkLocation;
+import dev.zaffre.storage.parquet.ChunkLocation.ByteRange;
+import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.storage.parquet.ParquetFile;
+import dev.zaffre.storage.parquet.ParquetLayout;
+import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One Parquet file of a {@link SourceTable}. */
+record SourceFile(Path path, DataFile file, ParquetFile parquet) {
+    /** Reads the whole file, to verify its page CRCs and to compute its checksums. */
+    static SourceFile open(Path path, String name, MemoryContext memory) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment content = mapFile(path, arena);
+            ParquetFile parquet = ParquetFile.parse(content, memory);
+            return new SourceFile(path, DataFile.compute(name, content), parquet);
+        } catch (IOException | RuntimeException e) {
+            throw DataFile.createReadError(name, e);
+        }
+    }
+
+    FileIndex getIndex() {
+        return new FileIndex(file, parquet.layout());
+    }
+
+    void copyTo(StorageDirectory directory) throws IOException {
+        directory.writeCopy(getIndex(), target -> {
+            try (FileChannel source = FileChannel.open(path)) {
+                while (target.position() < file.size()) {
+                    if (source.transferTo(target.position(), file.size() - target.position(), target) == 0) {
+                        throw new IOException(path + " was truncated during the import");
+                    }
+                }
+            }
+        });
+    }
+
+    List<Vector> readSplit(int splitIndex, List<Column> columns, MemoryContext memory) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment content = mapFile(path, arena);
+            List<Vector> vectors = new ArrayList<>();
+            for (Column column : columns) {
+                vectors.add(readChunk(content, parquet.layout().splits().get(splitIndex), column, memory));
+            }
+            return vectors;
+        } catch (IOException | RuntimeException e) {
+            throw DataFile.createReadError(file.name(), e);
+        }
+    }
+
+    /** Returns the file's entry, assigned to no worker. */
+    Manifest.Entry createEntry(List<Column> columns) {
+        Map<String, List<ChunkStatistics>> statistics = new LinkedHashMap<>();
+        columns.forEach(column -> statistics.put(column.name(), listStatistics(column)));
+        List<Integer> rowCounts =
+                parquet.layout().splits().stream().map(SplitLayout::rowCount).toList();
+        return new Manifest.Entry(file, List.of(), rowCounts, statistics);
+    }
+
+    /** Returns the statistics of {@code column} in each split. */
+    List<ChunkStatistics> listStatistics(Column column) {
+        int columnIndex = parquet.layout().findColumn(column.name());
+        if (columnIndex >= 0) {
+            return parquet.statistics().stream()
+                    .map(split -> split.get(columnIndex))
+                    .toList();
+        }
+        Object value = Partitions.getValue(file.name(), column);
+        Literal bound = value instanceof String
+                ? Literal.of(Type.VARBINARY, ValueOrder.toBytes(value))
+                : Literal.of(column.type(), value);
+        return Collections.nCopies(parquet.statistics().size(), ChunkStatistics.ofConstant(bound));
+    }
+
+    private Vector readChunk(MemorySegment content, SplitLayout split, Column column, MemoryContext memory)
+            throws IOException {
+        ParquetLayout layout = parquet.layout();
+        int columnIndex = layout.findColumn(column.name());
+        if (columnIndex < 0) {
+            return Partitions.createVector(file.name(), column, split.rowCount(), null, memory);
+        }
+        ChunkLocation location = split.chunks().get(columnIndex);
+        ChunkDecoder.Pages pages =
+                new ChunkDecoder.Pages(slice(content, location.dictionaryPage()), slice(content, location.dataPages()));
+        ChunkDecoder decoder =
+                ChunkDecoder.create(layout.columns().get(columnIndex), location, split.rowCount(), pages, null, memory);
+        Vector vector = null;
+        while (vector == null) {
+            vector = decoder.decodePiece();
+        }
+        return vector;
+    }
+
+    private static MemorySegment slice(MemorySegment content, ByteRange range) {
+        return content.asSlice(range.offset(), range.length());
+    }
+
+    private static MemorySegment mapFile(Path path, Arena arena) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.Partitions;
+import dev.zaffre.storage.parquet.ParquetLayout;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A directory of Parquet files that form one table, read outside any query. Thread-safe. */
+public final class SourceTable {
+    private record SourceSplit(SourceFile file, int indexInFile, int rowCount) {}
+
+    private final String name;
+    private final List<SourceFile> files;
+    /** In table order; an unsupported column has no type. */
+    private final Map<String, @Nullable Type> typesByName;
+
+    private final List<SourceSplit> splits = new ArrayList<>();
+
+    private SourceTable(String name, List<SourceFile> files) {
+        this.name = name;
+        this.files = files;
+        List<String> fileNames = files.stream().map(file -> file.file().name()).toList();
+        Map<String, Type> partitionTypes = new LinkedHashMap<>();
+        Function<String, Type> getPartitionType = columnName ->
+                partitionTypes.computeIfAbsent(columnName, _ -> Partitions.inferType(columnName, fileNames));
+        typesByName = collectTypes(files.getFirst(), getPartitionType);
+        for (SourceFile file : files) {
+            checkSameColumns(
+                    fileNames.getFirst(), typesByName, file.file().name(), collectTypes(file, getPartitionType));
+            List<ParquetLayout.SplitLayout> fileSplits = file.parquet().layout().splits();
+            for (int index = 0; index < fileSplits.size(); index++) {
+                splits.add(new SourceSplit(file, index, fileSplits.get(index).rowCount()));
+            }
+        }
+    }
+
+    /** Opens the table that is named after {@code directory}. Throws DATA_CORRUPT with the name of a bad file. */
+    public static SourceTable open(Path directory) {
+        return open(String.valueOf(directory.toAbsolutePath().normalize().getFileName()), directory);
+    }
+
+    static SourceTable open(String name, Path directory) {
+        List<Path> paths = listFiles(directory);
+        if (paths.isEmpty()) {
+            throw new ZaffreException(ErrorCode.DATA_CORRUPT, "Directory " + directory + " has no Parquet files");
+        }
+        List<SourceFile> files = paths.parallelStream()
+                .map(path ->
+                        withMemory(memory -> SourceFile.open(path, name + "/" + directory.relativize(path), memory)))
+                .toList();
+        return new SourceTable(name, files);
+    }
+
+    /** Returns the data files below {@code directory}, in table order. */
+    static List<Path> listFiles(Path directory) {
+        if (!Files.isDirectory(directory)) {
+            throw new ZaffreException(ErrorCode.INVALID_REQUEST, directory + " is not a directory");
+        }
+        try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+            return paths.filter(path -> !Files.isDirectory(path))
+                    .filter(path -> StreamSupport.stream(
+                                    directory.relativize(path).spliterator(), false)
+                            .noneMatch(SourceTable::isHidden))
+                    .sorted()
+                    .toList();
+        } catch (IOException | UncheckedIOException e) {
+            throw new ZaffreException(ErrorCode.DATA_CORRUPT, "Cannot list " + directory + ": " + e, e);
+        }
+    }
+
+    /** Returns whether the last component of {@code path} is hidden or a writer's marker, such as _SUCCESS. */
+    static boolean isHidden(Path path) {
+        String fileName = String.valueOf(path.getFileName());
+        return fileName.startsWith(".") || (fileName.startsWith("_") && !fileName.contains("="));
+    }
+
+    /** Returns the columns of a supported type. */
+    public List<Column> getColumns() {
+        List<Column> columns = new ArrayList<>();
+        typesByName.forEach((columnName, type) -> {
+            if (type != null) {
+                columns.add(new Column(columnName, type));
+            }
+        });
+        return columns;
+    }
+
+    public int getSplitCount() {
+        return splits.size();
+    }
+
+    public long getRowCount() {
+        return splits.stream().mapToLong(SourceSplit::rowCount).sum();
+    }
+
+    /** Returns the rows of one split in flat vectors, which {@code memory} owns. */
+    public Batch readSplit(int splitIndex, List<Column> columns, MemoryContext memory) {
+        SourceSplit split = splits.get(splitIndex);
+        return new Batch(split.rowCount(), split.file().readSplit(split.indexInFile(), columns, memory), splitIndex);
+    }
+
+    /** Returns the schema, with estimates from a sample of the rows. */
+    public TableSchema computeSchema() {
+        List<TableColumn> columns = List.copyOf(typesByName.keySet()).parallelStream()
+                .map(columnName -> {
+                    Type type = typesByName.get(columnName);
+                    return type == null
+                            ? new TableColumn(columnName, null, 0, 0, null, null)
+                            : withMemory(
+                                    memory -> ColumnEstimator.estimate(this, new Column(columnName, type), memory));
+                })
+                .toList();
+        String version =
+                Manifest.computeVersion(files.stream().map(SourceFile::file).toList());
+        return new TableSchema(name, version, columns, getRowCount(), null);
+    }
+
+    /** Returns the manifest, with an entry for each of {@link #getFiles} that is assigned to no worker. */
+    Manifest createManifest() {
+        List<Column> columns = getColumns();
+        return new Manifest(
+                computeSchema(),
+                1,
+                files.stream().map(file -> file.createEntry(columns)).toList());
+    }
+
+    List<SourceFile> getFiles() {
+        return files;
+    }
+
+    /** Throws DATA_CORRUPT, naming both files, unless they have the same columns in any order. */
+    static void checkSameColumns(
+            String fileName,
+            Map<String, @Nullable Type> types,
+            String otherFileName,
+            Map<String, @Nullable Type> otherTypes) {
+        Set<String> columnNames = new LinkedHashSet<>(types.keySet());
+        columnNames.addAll(otherTypes.keySet());
+        for (String columnName : columnNames) {
+            String description = describeColumn(types, columnName);
+            String otherDescription = describeColumn(otherTypes, columnName);
+            if (!description.equals(otherDescription)) {
+                throw new ZaffreException(
+                        ErrorCode.DATA_CORRUPT,
+                        "Conflicting schemas: column %s is %s in %s, but %s in %s"
+                                .formatted(columnName, description, fileName, otherDescription, otherFileName));
+            }
+        }
+    }
+
+    private static String describeColumn(Map<String, @Nullable Type> types, String columnName) {
+        return types.containsKey(columnName) ? Objects.toString(types.get(columnName), "unsupported") : "missing";
+    }
+
+    private static Map<String, @Nullable Type> collectTypes(SourceFile file, Function<String, Type> getPartitionType) {
+        Map<String, @Nullable Type> types = new LinkedHashMap<>();
+        file.parquet().columnNames().forEach(columnName -> types.put(columnName, null));
+        file.parquet().layout().columns().forEach(column -> types.put(column.name(), column.type()));
+        for (String columnName : Partitions.parseValues(file.file().name()).keySet()) {
+            if (!types.containsKey(columnName)) {
+                types.put(columnName, getPartitionType.apply(columnName));
+            }
+        }
+        return types;
+    }
+
+    private static <T> T withMemory(Function<MemoryContext, T> operation) {
+        MemoryPool pool = new MemoryPool("table import", Long.MAX_VALUE);
+        try (MemoryContext memory = pool.createContext()) {
+            return operation.apply(memory);
+        } finally {
+            pool.trim();
+        }
+    }
+}

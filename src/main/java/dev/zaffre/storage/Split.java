@@ -1,0 +1,10 @@
+package dev.zaffre.storage;
+
+/**
+ * The unit of scan work: one row group, or a part of a large one.
+ *
+ * @param id the index among all splits of the table version, in table order
+ * @param indexInFile the index among the splits of its file
+ * @param firstRow the ordinal of its first row in the table version
+ */
+public record Split(int id, long fileId, int indexInFile, int rowCount, long firstRow) {}

@@ -1,0 +1,39 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.common.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Settings of table storage. */
+public final class StorageSettings {
+    /** The values of {@link #COLUMN_CACHE}. */
+    public enum CacheMode {
+        ON,
+        OFF
+    }
+
+    public static final Setting<CacheMode> COLUMN_CACHE = Setting.ofEnum(
+            "storage.column_cache",
+            "on or off: whether a worker keeps decoded columns in its share of worker.cache_limit.",
+            CacheMode.ON);
+    public static final Setting<String> WRITER = Setting.ofString(
+            "storage.writer",
+            "The id of the one coordinator that changes tables. It must be the same on every coordinator.",
+            "coordinator-0");
+    public static final Setting<Duration> RESTORE_DELAY = Setting.ofDuration(
+            "storage.restore_delay", "How long a worker is absent before other workers copy its files.", "1m");
+    public static final Setting<Duration> RECOVERY_TIMEOUT = Setting.ofDuration(
+            "storage.recovery_timeout",
+            "How long a starting coordinator waits for a majority of the workers to report their catalogs, and a"
+                    + " starting worker for a live copy of a file that it lacks.",
+            "5s");
+    public static final Setting<Duration> VERIFICATION_TIMEOUT = Setting.ofDuration(
+            "storage.verification_timeout",
+            "How long a starting worker verifies its files before it serves. The verification then continues in the"
+                    + " background.",
+            "10s");
+    public static final List<Setting<?>> ALL =
+            List.of(COLUMN_CACHE, WRITER, RESTORE_DELAY, RECOVERY_TIMEOUT, VERIFICATION_TIMEOUT);
+
+    private StorageSettings() {}
+}

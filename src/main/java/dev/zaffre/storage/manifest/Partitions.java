@@ -1,0 +1,97 @@
+package dev.zaffre.storage.manifest;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.Expression.Literal;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that Hive-style {@code column=value} directories add to the files below them. */
+public final class Partitions {
+    private static final Set<String> NULL_SPELLINGS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL");
+    private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
+    private static final Pattern PERCENT_WITHOUT_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
+
+    private Partitions() {}
+
+    /** Returns the values by column name, outermost first, that a {@link DataFile#name} contains. */
+    public static Map<String, @Nullable String> parseValues(String fileName) {
+        Map<String, @Nullable String> values = new LinkedHashMap<>();
+        String[] components = fileName.split("/", -1);
+        for (int index = 1; index < components.length - 1; index++) {
+            String[] parts = components[index].split("=", 2);
+            if (parts.length == 2 && !parts[0].isEmpty()) {
+                values.put(unescape(parts[0]), NULL_SPELLINGS.contains(parts[1]) ? null : unescape(parts[1]));
+            }
+        }
+        return values;
+    }
+
+    /** Returns BIGINT or DATE if every value is one, and otherwise VARCHAR. */
+    public static Type inferType(String columnName, List<String> fileNames) {
+        List<String> values = fileNames.stream()
+                .map(fileName -> parseValues(fileName).get(columnName))
+                .filter(Objects::nonNull)
+                .toList();
+        if (values.isEmpty()) {
+            return Type.VARCHAR;
+        }
+        if (values.stream().allMatch(INTEGER.asMatchPredicate())) {
+            return Type.BIGINT;
+        }
+        return values.stream().allMatch(Partitions::isDate) ? Type.DATE : Type.VARCHAR;
+    }
+
+    /** Returns the object that {@link JavaValues} describes. */
+    public static @Nullable Object getValue(String fileName, Column column) {
+        Map<String, @Nullable String> values = parseValues(fileName);
+        if (!values.containsKey(column.name())) {
+            throw new IllegalArgumentException("it has no column " + column.name());
+        }
+        return new Literal(column.type(), values.get(column.name())).getValue();
+    }
+
+    /** Returns the column's value {@code rowCount} times; a string as a code of {@code dictionary} if it fits. */
+    public static Vector createVector(
+            String fileName, Column column, int rowCount, @Nullable Dictionary dictionary, MemoryContext memory) {
+        VectorBuilder builder = new VectorBuilder(column.type(), memory);
+        JavaValues.append(builder, getValue(fileName, column));
+        Vector value = builder.build();
+        int code = dictionary == null
+                ? Dictionary.FULL
+                : dictionary.intern(value.getStringAddress(0), value.getStringLength(0));
+        if (code != Dictionary.FULL) {
+            value.values().setLong(0, code);
+            value = new Vector(column.type(), value.values(), value.nulls(), dictionary);
+        }
+        return new ScratchVector(column.type(), memory).gather(value, new int[rowCount], rowCount);
+    }
+
+    private static String unescape(String text) {
+        String escaped = PERCENT_WITHOUT_ESCAPE.matcher(text).replaceAll("%25").replace("+", "%2B");
+        return URLDecoder.decode(escaped, StandardCharsets.UTF_8);
+    }
+
+    private static boolean isDate(String text) {
+        try {
+            return LocalDate.parse(text).toString().equals(text);
+        } catch (DateTimeParseException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,196 @@
+package dev.zaffre.storage.manifest;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The table files on one node's disk: the catalog, the manifests, and a copy and an index of each data file. A write is
+ * atomic, and durable on return. A damaged metadata file reads as absent, because other nodes have it too.
+ */
+public final class StorageDirectory {
+    public static final String CATALOG_NAME = "catalog";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageDirectory.class);
+    private static final String MANIFEST_SUFFIX = ".manifest";
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+    private static final Pattern DATA_OR_INDEX_NAME = Pattern.compile("[0-9a-f]{16}\\.(parquet|index)");
+    private static final Pattern VALID_NAME = Pattern.compile("[0-9a-z][0-9a-z.]*");
+
+    private final Path root;
+
+    /** Writes the content of a new file. */
+    public interface ContentWriter {
+        void writeContent(FileChannel channel) throws IOException;
+    }
+
+    public StorageDirectory(Path nodeDirectory) {
+        root = nodeDirectory.toAbsolutePath().resolve("tables");
+    }
+
+    public static String getManifestName(String manifestId) {
+        return manifestId + MANIFEST_SUFFIX;
+    }
+
+    public static String getDataName(long fileId) {
+        return HexFormat.of().toHexDigits(fileId) + ".parquet";
+    }
+
+    public static String getIndexName(long fileId) {
+        return HexFormat.of().toHexDigits(fileId) + ".index";
+    }
+
+    public Path resolve(String name) {
+        if (!VALID_NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("Invalid storage file name '" + name + "'");
+        }
+        return root.resolve(name);
+    }
+
+    public CatalogState readCatalog() {
+        CatalogState catalog = readRecord(CATALOG_NAME, CatalogState.class);
+        return catalog == null ? CatalogState.EMPTY : catalog;
+    }
+
+    public @Nullable FileIndex readIndex(long fileId) {
+        FileIndex index = readRecord(getIndexName(fileId), FileIndex.class);
+        return index != null && index.file().id() == fileId ? index : null;
+    }
+
+    /** Returns the encoded manifest, if its content matches {@code manifestId}. */
+    public byte @Nullable [] readManifestBytes(String manifestId) {
+        byte[] bytes = readBytes(getManifestName(manifestId));
+        return bytes != null && ContentHash.compute(bytes).equals(manifestId) ? bytes : null;
+    }
+
+    /** Stores an encoded manifest, and returns its id. */
+    public String writeManifest(byte[] bytes) throws IOException {
+        String manifestId = ContentHash.compute(bytes);
+        if (readManifestBytes(manifestId) == null) {
+            writeBytes(getManifestName(manifestId), bytes);
+        }
+        return manifestId;
+    }
+
+    /** Replaces the catalog, whose manifests are already stored, and deletes the other manifests. */
+    public void writeCatalog(CatalogState catalog) throws IOException {
+        writeBytes(CATALOG_NAME, MetadataCodec.encode(catalog));
+        Collection<String> currentNames = catalog.manifestIds().values().stream()
+                .map(StorageDirectory::getManifestName)
+                .toList();
+        for (String name : listNames()) {
+            if (name.endsWith(MANIFEST_SUFFIX) && !currentNames.contains(name)) {
+                Files.deleteIfExists(root.resolve(name));
+            }
+        }
+    }
+
+    public void writeIndex(FileIndex index) throws IOException {
+        writeBytes(getIndexName(index.file().id()), MetadataCodec.encode(index));
+    }
+
+    /** Stores a copy of a data file, and then its index, which marks it as complete. */
+    public void writeCopy(FileIndex index, ContentWriter content) throws IOException {
+        writeFile(getDataName(index.file().id()), content);
+        writeIndex(index);
+    }
+
+    /** Returns the data files of which a copy or an index exists. */
+    public Set<Long> listFileIds() throws IOException {
+        return listNames().stream()
+                .filter(DATA_OR_INDEX_NAME.asMatchPredicate())
+                .map(name -> HexFormat.fromHexDigitsToLong(name, 0, 16))
+                .collect(Collectors.toSet());
+    }
+
+    public void deleteCopy(long fileId) throws IOException {
+        Files.deleteIfExists(resolve(getIndexName(fileId)));
+        Files.deleteIfExists(resolve(getDataName(fileId)));
+    }
+
+    /** Deletes what interrupted writes left. No write may be in progress. */
+    public void deleteTemporaryFiles() throws IOException {
+        for (String name : listNames()) {
+            if (name.endsWith(TEMPORARY_SUFFIX)) {
+                Files.deleteIfExists(root.resolve(name));
+            }
+        }
+    }
+
+    private List<String> listNames() throws IOException {
+        try (Stream<Path> paths = Files.list(Files.createDirectories(root))) {
+            return paths.map(path -> path.getFileName().toString()).toList();
+        }
+    }
+
+    private <T extends Record> @Nullable T readRecord(String name, Class<T> recordClass) {
+        byte[] bytes = readBytes(name);
+        try {
+            return bytes == null ? null : MetadataCodec.decode(bytes, recordClass);
+        } catch (IOException e) {
+            LOGGER.warn("Ignoring {}: {}", resolve(name), e.getMessage());
+            return null;
+        }
+    }
+
+    private byte @Nullable [] readBytes(String name) {
+        try {
+            return Files.readAllBytes(resolve(name));
+        } catch (NoSuchFileException e) {
+            return null;
+        } catch (IOException e) {
+            LOGGER.warn("Ignoring {}: {}", resolve(name), e.toString());
+            return null;
+        }
+    }
+
+    private void writeBytes(String name, byte[] bytes) throws IOException {
+        writeFile(name, channel -> writeFully(channel, ByteBuffer.wrap(bytes)));
+    }
+
+    public static void writeFully(FileChannel channel, ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            channel.write(bytes);
+        }
+    }
+
+    private void writeFile(String name, ContentWriter content) throws IOException {
+        Path temporary = Files.createDirectories(root).resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
+        try {
+            try (FileChannel channel =
+                    FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                content.writeContent(channel);
+                channel.force(true);
+            }
+            Files.move(temporary, resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+        syncDirectory(root);
+        if (name.equals(CATALOG_NAME)) {
+            syncDirectory(root.resolve(".."));
+        }
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.zaffre.storage.parquet;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression.Literal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is certain about one column of one split. The bounds need not occur among the values. Each is the text of a
+ * {@link Literal} of {@link #getBoundType}, and absent if unknown.
+ */
+public record ChunkStatistics(
+        @Nullable String minimum, @Nullable String maximum, boolean mayHaveNulls, boolean mayHaveValues) {
+    static final ChunkStatistics UNKNOWN = new ChunkStatistics(null, null, true, true);
+
+    /** Returns the statistics of a column that has the same value in every row. */
+    public static ChunkStatistics ofConstant(Literal bound) {
+        return new ChunkStatistics(bound.text(), bound.text(), bound.text() == null, bound.text() != null);
+    }
+
+    /** Returns the type of the bounds of a column. A truncated bound of a VARCHAR may not be valid UTF-8. */
+    public static Type getBoundType(Type columnType) {
+        return columnType.getLayout() == Layout.STRING ? Type.VARBINARY : columnType;
+    }
+}

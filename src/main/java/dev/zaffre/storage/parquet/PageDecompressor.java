@@ -1,0 +1,71 @@
+package dev.zaffre.storage.parquet;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import io.airlift.compress.v3.lz4.Lz4Decompressor;
+import io.airlift.compress.v3.snappy.SnappyDecompressor;
+import io.airlift.compress.v3.zstd.ZstdDecompressor;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.trino.parquet.ParquetCompressionUtils;
+import io.trino.parquet.ParquetDataSourceId;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import org.apache.parquet.format.CompressionCodec;
+
+/** Decompresses the pages of one chunk into one heap buffer, because the value decoders read from the heap. */
+final class PageDecompressor {
+    /** The bit unpackers read whole words beyond the last value. */
+    private static final int PADDING = 64;
+
+    private final CompressionCodec codec;
+    private byte[] buffer = new byte[0];
+
+    PageDecompressor(CompressionCodec codec) {
+        this.codec = codec;
+    }
+
+    /** Returns the uncompressed body of {@code page}, which is valid until the next call. */
+    Slice decompress(Page page) throws IOException {
+        int size = page.header().getUncompressed_page_size();
+        if (buffer.length - PADDING < size) {
+            buffer = new byte[Math.addExact(size, PADDING)];
+        }
+        long storedSize = getStoredSize(page);
+        MemorySegment target = MemorySegment.ofArray(buffer).asSlice(0, size);
+        target.copyFrom(page.body().asSlice(0, storedSize));
+        long actualSize = storedSize;
+        if (storedSize < size) {
+            actualSize += decompress(page.body().asSlice(storedSize), target.asSlice(storedSize));
+        }
+        if (actualSize != size) {
+            throw new IOException("a page has " + actualSize + " bytes, but its header states " + size);
+        }
+        return Slices.wrappedBuffer(buffer, 0, size);
+    }
+
+    /** Returns the bytes at the start of the page that are not compressed. */
+    private long getStoredSize(Page page) {
+        return codec != CompressionCodec.UNCOMPRESSED && page.isCompressed()
+                ? (long) page.getRepetitionLevelsSize() + page.getDefinitionLevelsSize()
+                : page.body().byteSize();
+    }
+
+    private int decompress(MemorySegment source, MemorySegment target) throws IOException {
+        return switch (codec) {
+            case SNAPPY -> SnappyDecompressor.create().decompress(source, target);
+            case ZSTD -> ZstdDecompressor.create().decompress(source, target);
+            case LZ4_RAW -> Lz4Decompressor.create().decompress(source, target);
+            case BROTLI -> throw new ZaffreException(ErrorCode.UNSUPPORTED, "the codec BROTLI is not supported");
+            case UNCOMPRESSED, GZIP, LZO, LZ4 -> {
+                Slice result = ParquetCompressionUtils.decompress(
+                        new ParquetDataSourceId("page"), codec, Slices.wrappedBuffer(source.toArray(JAVA_BYTE)), (int)
+                                target.byteSize());
+                MemorySegment.copy(result.byteArray(), result.byteArrayOffset(), target, JAVA_BYTE, 0, result.length());
+                yield result.length();
+            }
+        };
+    }
+}

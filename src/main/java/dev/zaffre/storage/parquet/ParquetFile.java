@@ -1,0 +1,109 @@
+package dev.zaffre.storage.parquet;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
+import dev.zaffre.storage.parquet.SchemaConverter.Field;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+
+/**
+ * What the footer and the page headers of one file say.
+ *
+ * @param columnNames every top-level column, in file order; {@code layout} lacks those of an unsupported type
+ * @param statistics by split, then by column of {@code layout}
+ */
+@SuppressWarnings("NullAway") // Every Thrift getter is nullable; a missing field is reported as a corrupt file.
+public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<List<ChunkStatistics>> statistics) {
+    /** "PAR1". */
+    private static final int MAGIC = 0x31524150;
+
+    private static final int MAX_SPLIT_ROW_COUNT = 1 << 18;
+    private static final long MAX_SPLIT_SIZE = 64 << 20;
+    /** The limit where a split follows the rows of a large page. */
+    private static final int MAX_LARGE_SPLIT_ROW_COUNT = 1 << 21;
+
+    /** Parses {@code file} and verifies its page CRCs. Malformed input may also cause an unchecked exception. */
+    public static ParquetFile parse(MemorySegment file, MemoryContext memory) throws IOException {
+        FileMetaData footer = readFooter(file);
+        List<Field> allFields = SchemaConverter.convertSchema(footer.getSchema());
+        List<String> columnNames = allFields.stream().map(Field::name).toList();
+        if (new HashSet<>(columnNames).size() != columnNames.size()) {
+            throw new IOException("a name occurs twice among the columns " + columnNames);
+        }
+        List<Field> fields =
+                allFields.stream().filter(field -> field.column() != null).toList();
+        List<ParquetColumn> columns =
+                fields.stream().map(field -> requireNonNull(field.column())).toList();
+        StatisticsConverter converter = new StatisticsConverter(memory);
+        List<SplitLayout> splits = new ArrayList<>();
+        List<List<ChunkStatistics>> statistics = new ArrayList<>();
+        for (RowGroup rowGroup : footer.getRow_groups()) {
+            long rowCount = rowGroup.getNum_rows();
+            if (rowCount == 0) {
+                continue;
+            }
+            List<ChunkPages> pages = new ArrayList<>();
+            List<ChunkStatistics> rowGroupStatistics = new ArrayList<>();
+            for (int index = 0; index < fields.size(); index++) {
+                ColumnMetaData chunk =
+                        rowGroup.getColumns().get(fields.get(index).leafIndex()).getMeta_data();
+                pages.add(new ChunkPages(file, chunk, rowCount));
+                rowGroupStatistics.add(converter.convert(columns.get(index), chunk.getStatistics(), rowCount));
+            }
+            for (SplitLayout split : divideRowGroup(rowGroup, pages)) {
+                splits.add(split);
+                statistics.add(rowGroupStatistics);
+            }
+        }
+        return new ParquetFile(columnNames, new ParquetLayout(columns, splits), statistics);
+    }
+
+    private static FileMetaData readFooter(MemorySegment file) throws IOException {
+        long size = file.byteSize();
+        if (size < 12 || file.get(JAVA_INT_UNALIGNED, 0) != MAGIC || file.get(JAVA_INT_UNALIGNED, size - 4) != MAGIC) {
+            throw new IOException("it is not a Parquet file: its " + size + " bytes do not start and end with PAR1");
+        }
+        int footerSize = file.get(JAVA_INT_UNALIGNED, size - 8);
+        if (footerSize < 0 || footerSize > size - 12) {
+            throw new IOException("the footer has the invalid size " + footerSize);
+        }
+        byte[] footer = file.asSlice(size - 8 - footerSize, footerSize).toArray(JAVA_BYTE);
+        return Util.readFileMetaData(new ByteArrayInputStream(footer));
+    }
+
+    private static List<SplitLayout> divideRowGroup(RowGroup rowGroup, List<ChunkPages> chunks) throws IOException {
+        long rowCount = rowGroup.getNum_rows();
+        if (rowCount < 0 || rowCount > Integer.MAX_VALUE) {
+            throw new IOException("a row group has the invalid row count " + rowCount);
+        }
+        long rowSize = Math.max(1, rowGroup.getTotal_byte_size() / rowCount);
+        long maxRowCount = Math.clamp(MAX_SPLIT_SIZE / rowSize, 1, MAX_SPLIT_ROW_COUNT);
+        for (ChunkPages chunk : chunks) {
+            maxRowCount = Math.max(maxRowCount, Math.min(chunk.getLargePageRowCount(), MAX_LARGE_SPLIT_ROW_COUNT));
+        }
+        long splitCount = Math.ceilDiv(rowCount, maxRowCount);
+        List<SplitLayout> splits = new ArrayList<>();
+        for (long index = 0; index < splitCount; index++) {
+            long firstRow = rowCount * index / splitCount;
+            long endRow = rowCount * (index + 1) / splitCount;
+            splits.add(new SplitLayout(
+                    (int) (endRow - firstRow),
+                    chunks.stream()
+                            .map(chunk -> chunk.locateRows(firstRow, endRow))
+                            .toList()));
+        }
+        return splits;
+    }
+}

@@ -1,0 +1,246 @@
+package dev.zaffre.storage.parquet;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.memory.ByteArena;
+import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.storage.parquet.ParquetColumn.Format;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
+import io.trino.parquet.ParquetEncoding;
+import io.trino.parquet.PrimitiveField;
+import io.trino.parquet.reader.SimpleSliceInputStream;
+import io.trino.parquet.reader.decoders.RleBitPackingHybridDecoder;
+import io.trino.parquet.reader.decoders.ValueDecoder;
+import io.trino.parquet.reader.decoders.ValueDecoders;
+import io.trino.parquet.reader.flat.BinaryBuffer;
+import io.trino.spi.type.VarbinaryType;
+import java.util.function.IntFunction;
+import jdk.incubator.vector.VectorShape;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Types;
+
+/** Creates the readers of one column's pages: a value decoder of trino-parquet, followed by a conversion to words. */
+final class WordReaders {
+    /** The SIMD decoders of trino-parquet need 256-bit registers. */
+    static final boolean VECTORIZED = VectorShape.preferredShape().vectorBitSize() >= 256;
+
+    private static final long JULIAN_EPOCH_DAY = 2_440_588;
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+
+    private final ParquetColumn column;
+    private final ByteArena stringBytes;
+    private final ValueDecoders decoders;
+
+    /** The readers copy strings to {@code stringBytes}. */
+    WordReaders(ParquetColumn column, ByteArena stringBytes) {
+        this.column = column;
+        this.stringBytes = stringBytes;
+        // The decoders that are used here take nothing but the fixed length from the field.
+        var type = Types.required(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY)
+                .length(Math.max(1, column.fixedLength()))
+                .named("value");
+        var descriptor = new ColumnDescriptor(new String[] {"value"}, type, 0, 0);
+        decoders = new ValueDecoders(new PrimitiveField(VarbinaryType.VARBINARY, true, descriptor, 0), VECTORIZED);
+    }
+
+    /** Returns a reader of values in any encoding but the dictionary encodings. */
+    WordReader createReader(Encoding pageEncoding, Slice data) {
+        if (pageEncoding == Encoding.BYTE_STREAM_SPLIT) {
+            return createReader(Encoding.PLAIN, interleaveStreams(data, column.fixedLength()));
+        }
+        ParquetEncoding encoding = ParquetEncoding.valueOf(pageEncoding.name());
+        return switch (column.format()) {
+            case BOOLEAN -> new Reader<>(decoders.getBooleanDecoder(encoding), data, byte[]::new, WordReaders::widen);
+            case INT32, UNSIGNED_INT32, FLOAT ->
+                new Reader<>(decoders.getInt32Decoder(encoding), data, int[]::new, this::convertInts);
+            case INT64, UNSIGNED_INT64, TIMESTAMP_MILLIS, TIMESTAMP_NANOS ->
+                new Reader<>(decoders.getLongDecoder(encoding), data, long[]::new, this::convertLongs);
+            case TIMESTAMP_INT96, FLOAT16, BIG_ENDIAN_DECIMAL, BYTES ->
+                new Reader<>(
+                        column.fixedLength() > 0
+                                ? decoders.getFixedWidthBinaryDecoder(encoding)
+                                : decoders.getBinaryDecoder(encoding),
+                        data,
+                        BinaryBuffer::new,
+                        this::convertByteArrays);
+        };
+    }
+
+    /** Returns a reader of indexes into {@code entries}, each of which has {@code wordCount} words. */
+    static WordReader createDictionaryReader(Slice data, long[] entries, int wordCount) {
+        return new Reader<>(
+                new RleBitPackingHybridDecoder(data.getByte(0), VECTORIZED),
+                data.slice(1, data.length() - 1),
+                int[]::new,
+                (indexes, words, count) -> {
+                    if (wordCount == 1) {
+                        gatherWords(entries, indexes, words, count);
+                    } else {
+                        gatherWordPairs(entries, indexes, words, count);
+                    }
+                });
+    }
+
+    private static void gatherWords(long[] entries, int[] indexes, long[] words, int count) {
+        for (int row = 0; row < count; row++) {
+            words[row] = entries[indexes[row]];
+        }
+    }
+
+    private static void gatherWordPairs(long[] entries, int[] indexes, long[] words, int count) {
+        for (int row = 0; row < count; row++) {
+            int entryWord = Math.multiplyExact(2, indexes[row]);
+            words[2 * row] = entries[entryWord];
+            words[2 * row + 1] = entries[entryWord + 1];
+        }
+    }
+
+    private static Slice interleaveStreams(Slice streams, int valueLength) {
+        int valueCount = streams.length() / valueLength;
+        Slice plain = Slices.allocate(streams.length());
+        for (int stream = 0; stream < valueLength; stream++) {
+            for (int index = 0; index < valueCount; index++) {
+                plain.setByte(index * valueLength + stream, streams.getByte(stream * valueCount + index));
+            }
+        }
+        return plain;
+    }
+
+    private static void widen(byte[] values, long[] words, int count) {
+        for (int index = 0; index < count; index++) {
+            words[index] = values[index];
+        }
+    }
+
+    private void convertInts(int[] values, long[] words, int count) {
+        if (column.format() == Format.FLOAT) {
+            for (int index = 0; index < count; index++) {
+                words[index] = Double.doubleToRawLongBits(Float.intBitsToFloat(values[index]));
+            }
+            return;
+        }
+        long mask = column.format() == Format.UNSIGNED_INT32 ? 0xFFFF_FFFFL : -1;
+        for (int index = 0; index < count; index++) {
+            words[index] = values[index] & mask;
+        }
+    }
+
+    private void convertLongs(long[] values, long[] words, int count) {
+        switch (column.format()) {
+            case UNSIGNED_INT64 -> {
+                for (int index = 0; index < count; index++) {
+                    words[2 * index] = values[index];
+                    words[2 * index + 1] = 0;
+                }
+            }
+            case TIMESTAMP_MILLIS -> {
+                for (int index = 0; index < count; index++) {
+                    words[index] = Math.multiplyExact(values[index], 1_000);
+                }
+            }
+            case TIMESTAMP_NANOS -> {
+                for (int index = 0; index < count; index++) {
+                    words[index] = Math.floorDiv(values[index], 1_000);
+                }
+            }
+            default -> System.arraycopy(values, 0, words, 0, count);
+        }
+    }
+
+    private void convertByteArrays(BinaryBuffer values, long[] words, int count) {
+        Slice bytes = values.asSlice();
+        int[] offsets = values.getOffsets();
+        switch (column.format()) {
+            case TIMESTAMP_INT96 -> {
+                for (int index = 0; index < count; index++) {
+                    words[index] = (bytes.getInt(offsets[index] + 8) - JULIAN_EPOCH_DAY) * MICROS_PER_DAY
+                            + Math.floorDiv(bytes.getLong(offsets[index]), 1_000);
+                }
+            }
+            case FLOAT16 -> {
+                for (int index = 0; index < count; index++) {
+                    words[index] = Double.doubleToRawLongBits(Float.float16ToFloat(bytes.getShort(offsets[index])));
+                }
+            }
+            case BIG_ENDIAN_DECIMAL -> convertDecimals(bytes, offsets, words, count);
+            default -> copyStrings(bytes, offsets, words, count);
+        }
+    }
+
+    private void convertDecimals(Slice bytes, int[] offsets, long[] words, int count) {
+        if (column.type().getLayout() == Layout.LONG) {
+            for (int index = 0; index < count; index++) {
+                words[index] = readBigEndian(bytes, offsets[index], offsets[index + 1]);
+            }
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            int start = offsets[index];
+            int end = offsets[index + 1];
+            long low = readBigEndian(bytes, start, end);
+            words[2 * index] = low;
+            words[2 * index + 1] = end - start > 8 ? readBigEndian(bytes, start, end - 8) : low >> 63;
+        }
+    }
+
+    /** Returns the low 64 bits of the two's complement integer from {@code start} to {@code end}. */
+    private static long readBigEndian(Slice bytes, int start, int end) {
+        if (start == end) {
+            return 0;
+        }
+        if (end >= 8) {
+            int unusedBitCount = 8 * Math.max(0, 8 - (end - start));
+            return Long.reverseBytes(bytes.getLong(end - 8)) << unusedBitCount >> unusedBitCount;
+        }
+        long value = bytes.getByte(start);
+        for (int offset = start + 1; offset < end; offset++) {
+            value = value << 8 | bytes.getUnsignedByte(offset);
+        }
+        return value;
+    }
+
+    private void copyStrings(Slice bytes, int[] offsets, long[] words, int count) {
+        long address = stringBytes.allocate(bytes.length());
+        NativeMemory.copyFromArray(bytes.byteArray(), bytes.byteArrayOffset(), address, bytes.length());
+        for (int index = 0; index < count; index++) {
+            int start = offsets[index];
+            int end = offsets[index + 1];
+            if (start < 0 || end < start || end > bytes.length()) {
+                throw new IndexOutOfBoundsException("a string has the invalid range " + start + " to " + end);
+            }
+            words[2 * index] = address + start;
+            words[2 * index + 1] = end - start;
+        }
+    }
+
+    private interface Conversion<T> {
+        void convert(T values, long[] words, int count);
+    }
+
+    private static final class Reader<T> implements WordReader {
+        private final ValueDecoder<T> decoder;
+        private final IntFunction<T> allocator;
+        private final Conversion<T> conversion;
+
+        Reader(ValueDecoder<T> decoder, Slice data, IntFunction<T> allocator, Conversion<T> conversion) {
+            this.decoder = decoder;
+            this.allocator = allocator;
+            this.conversion = conversion;
+            decoder.init(new SimpleSliceInputStream(data));
+        }
+
+        @Override
+        public void read(long[] words, int count) {
+            T values = allocator.apply(count);
+            decoder.read(values, 0, count);
+            conversion.convert(values, words, count);
+        }
+
+        @Override
+        public void skip(int count) {
+            decoder.skip(count);
+        }
+    }
+}
