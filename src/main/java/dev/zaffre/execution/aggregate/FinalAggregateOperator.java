@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FinalAggregateOperator implements Operator {
     /** Exchanges partition with seed 0. */
-    private static final long FIRST_SEED = 1;
+    static final long FIRST_SEED = 1;
 
     private record Partition(SpillRun run, long seed) {}
 

@@ -1,0 +1,128 @@
+package dev.zaffre.execution.spill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.testing.OperatorHarness;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SpillFileTest {
+    private static final List<Type> TYPES = List.of(Type.BIGINT, Type.VARCHAR);
+
+    @TempDir
+    private Path directory;
+
+    private OperatorHarness harness;
+    private SpillFile file;
+
+    @BeforeEach
+    void createFile() {
+        harness = new OperatorHarness(4096, SpillHarness.MEMORY_LIMIT, directory);
+        file = new SpillFile(TYPES, new OperatorContext(harness.getFragment()));
+    }
+
+    @AfterEach
+    void closeFile() {
+        file.close();
+        harness.close();
+    }
+
+    @Test
+    void interleavedRunsKeepTheirOwnRowsInOrder() {
+        SpillRun first = new SpillRun();
+        SpillRun second = new SpillRun();
+        writeRows(0, 4000, first);
+        writeRows(9000, 9001, second);
+        writeRows(4000, 7000, first);
+
+        assertThat(readRows(first)).isEqualTo(createRows(0, 7000));
+        assertThat(readRows(second)).isEqualTo(createRows(9000, 9001));
+    }
+
+    @Test
+    void modifiedByteIsDataCorrupt() throws IOException {
+        SpillRun run = new SpillRun();
+        writeRows(0, 100, run);
+        file.openChannel().write(ByteBuffer.wrap(new byte[] {-1}), 300);
+
+        assertThatThrownBy(() -> readRows(run))
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT))
+                .hasMessageContainingAll("spill file", "checksum");
+    }
+
+    @Test
+    void truncatedFileIsDataCorrupt() throws IOException {
+        SpillRun run = new SpillRun();
+        writeRows(0, 100, run);
+        file.openChannel().truncate(300);
+
+        assertThatThrownBy(() -> readRows(run)).hasMessageContaining("the file ends before the frame");
+    }
+
+    @Test
+    void failedWriteNamesTheDirectoryAndTheCause() throws IOException {
+        file.openChannel().close();
+
+        assertThatThrownBy(() -> writeRows(0, 100, new SpillRun()))
+                .isInstanceOf(ZaffreException.class)
+                .hasMessageContainingAll("cannot spill to " + directory, "ClosedChannelException");
+    }
+
+    @Test
+    @Timeout(30)
+    void closeDeletesTheFile() throws IOException {
+        writeRows(0, 100, new SpillRun());
+        FileChannel channel = file.openChannel();
+
+        file.close();
+
+        while (channel.isOpen()) {
+            Thread.yield();
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    private static List<List<Object>> createRows(long start, long end) {
+        return LongStream.range(start, end)
+                .mapToObj(value -> List.<Object>of(value, "row " + value))
+                .toList();
+    }
+
+    private void writeRows(long start, long end, SpillRun run) {
+        file.write(harness.createBatch(TYPES, createRows(start, end)), run);
+        while (!file.flush()) {
+            SpillHarness.await(file.getBlocker());
+        }
+    }
+
+    private List<List<Object>> readRows(SpillRun run) {
+        List<List<Object>> rows = new ArrayList<>();
+        SpillReader reader = file.createReader(run);
+        while (!reader.isFinished()) {
+            SpillHarness.await(reader.getBlocker());
+            Batch batch = reader.getOutput();
+            for (int row = 0; row < batch.rowCount(); row++) {
+                rows.add(JavaValues.getRow(batch, row));
+            }
+        }
+        return rows;
+    }
+}
