@@ -9,8 +9,7 @@ find_jdk() {
     local java_on_path candidate
     java_on_path="$(readlink -f "$(command -v java)" 2>/dev/null || true)"
     for candidate in "${JAVA_HOME:-}" "${java_on_path%/bin/java}" /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* \
-        /opt/java/* /opt/*jdk* /usr/local/*jdk* "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* \
-        {"${HOME:-}",}/Library/Java/JavaVirtualMachines/*/Contents/Home; do
+        /opt/java/* /opt/*jdk* /usr/local/*jdk* "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
         if is_jdk_25 "$candidate"; then
             echo "$candidate"
             return

@@ -5,10 +5,12 @@ import dev.zaffre.common.ZaffreException;
 
 /** Checks of command-line arguments. */
 final class Arguments {
+    static final int LAST_PORT = 65_535;
+
     private Arguments() {}
 
-    static void requireRange(String option, long value, long minimum, long maximum) {
-        if (value < minimum || value > maximum) {
+    static void requireRange(String option, Number value, int minimum, int maximum) {
+        if (Double.isNaN(value.doubleValue()) || value.doubleValue() < minimum || value.doubleValue() > maximum) {
             throw createError(option + " must be from " + minimum + " to " + maximum + ", but is " + value);
         }
     }

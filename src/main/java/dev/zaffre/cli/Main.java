@@ -1,6 +1,7 @@
 package dev.zaffre.cli;
 
 import dev.zaffre.bench.data.Shard;
+import dev.zaffre.cli.cluster.CpuList;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
@@ -24,7 +25,14 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
         name = "zaffre",
         description = "The execution layer of a distributed SQL engine.",
-        subcommands = {GenerateCommand.class, SqlCommand.class})
+        subcommands = {
+            GenerateCommand.class,
+            SqlCommand.class,
+            BenchCommand.class,
+            ClusterCommand.class,
+            DemoCommand.class,
+            SettingsCommand.class
+        })
 public final class Main {
     @Option(
             names = {"-h", "--help"},
@@ -44,6 +52,7 @@ public final class Main {
                 .setUsageHelpWidth(110)
                 .registerConverter(Duration.class, createConverter(Units::parseDuration))
                 .registerConverter(NodeAddress.class, createConverter(NodeAddress::parse))
+                .registerConverter(CpuList.class, createConverter(CpuList::parse))
                 .registerConverter(Shard.class, createConverter(Shard::parse))
                 .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
                 .setExecutionExceptionHandler((exception, commandLine, _) -> reportFailure(exception, commandLine));

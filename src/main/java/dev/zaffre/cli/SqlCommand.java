@@ -6,7 +6,6 @@ import dev.zaffre.cli.shell.OutputFormat;
 import dev.zaffre.cli.shell.Shell;
 import dev.zaffre.client.ZaffreClient;
 import java.io.BufferedReader;
-import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -51,13 +50,17 @@ final class SqlCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Arguments.requirePositive("--page-size", pageSize);
         Reader input = sql == null ? new InputStreamReader(System.in, UTF_8) : new StringReader(sql);
-        Console console = System.console();
-        boolean showsPrompt = sql == null && console != null && console.isTerminal();
+        boolean showsPrompt = sql == null && isTerminal();
         try (ZaffreClient client = new ZaffreClient(coordinatorUrls)) {
             Shell shell = createShell(client, format, pageSize);
             Runtime.getRuntime().addShutdownHook(new Thread(shell::cancelRunningQuery));
             return shell.runStatements(new BufferedReader(input), showsPrompt) ? ExitCode.OK : ExitCode.SOFTWARE;
         }
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 has no console when a standard stream is redirected.
+    private static boolean isTerminal() {
+        return System.console() != null;
     }
 
     /** Writes to the file descriptor, because System.out would hide a closed pipe and the query would run on. */

@@ -1,5 +1,6 @@
 package dev.zaffre.common;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -7,12 +8,22 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /** The metrics of one node. Components register theirs at construction, so each is exported from startup. */
 public final class Metrics {
     private final PrometheusRegistry registry = new PrometheusRegistry();
+
+    public Metrics() {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        CounterWithCallback.builder()
+                .name("process_cpu_seconds_total")
+                .help("CPU time that this process has used.")
+                .callback(callback -> callback.call(system.getProcessCpuTime() / 1e9))
+                .register(registry);
+    }
 
     /** Registers a counter; {@code name} ends with {@code _total}. */
     public LongAdder registerCounter(String name, String help) {

@@ -5,12 +5,20 @@ import java.util.List;
 import java.util.Optional;
 
 /** Splits lines of SQL into statements, at semicolons outside quotes and comments. */
-final class StatementSplitter {
+public final class StatementSplitter {
     private final StringBuilder statement = new StringBuilder();
     /** The text that ends the current quote or comment; empty outside them. */
     private String terminator = "";
     /** Whether the statement has more than whitespace and comments. */
     private boolean hasContent;
+
+    /** Returns the statements of a whole script, whose last one needs no semicolon. */
+    public static List<String> splitScript(String script) {
+        StatementSplitter splitter = new StatementSplitter();
+        List<String> statements = splitter.addLine(script);
+        splitter.takeStatement().ifPresent(statements::add);
+        return statements;
+    }
 
     /** Returns the statements that {@code line} completes. */
     List<String> addLine(String line) {

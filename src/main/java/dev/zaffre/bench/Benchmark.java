@@ -1,0 +1,119 @@
+package dev.zaffre.bench;
+
+import dev.zaffre.bench.check.Oracle;
+import dev.zaffre.bench.data.Dataset;
+import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.load.MixOptions;
+import dev.zaffre.bench.load.MixRunner;
+import dev.zaffre.bench.load.QueryRecord;
+import dev.zaffre.bench.load.ReadPlan;
+import dev.zaffre.bench.load.SerialRunner;
+import dev.zaffre.bench.report.ClusterUsage;
+import dev.zaffre.bench.report.MetricsSnapshot;
+import dev.zaffre.bench.report.Report;
+import dev.zaffre.bench.workload.QueryGenerator;
+import dev.zaffre.bench.workload.QueryKind;
+import dev.zaffre.client.ZaffreClient;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** The benchmarks of the retail workload, against a running cluster that serves the dataset of {@code spec}. */
+public final class Benchmark {
+    private final ZaffreClient client;
+    private final Map<String, URI> urlsByNode;
+    private final QueryGenerator generator;
+    private final Oracle oracle;
+
+    /** The options of the benchmarks that run one query at a time. Each query has its own warm-up runs. */
+    public record SerialOptions(int warmUpCount, int runCount, long seed, Duration timeout, boolean checksAnswers) {}
+
+    private interface SerialQuery {
+        QueryRecord run(SerialRunner runner, RandomGenerator random, boolean isChecked) throws InterruptedException;
+    }
+
+    /** The report covers the metrics of the nodes in {@code urlsByNode}. */
+    public Benchmark(ZaffreClient client, DatasetSpec spec, Map<String, URI> urlsByNode) {
+        this.client = client;
+        this.urlsByNode = urlsByNode;
+        generator = new QueryGenerator(spec);
+        oracle = new Oracle(Dataset.create(spec));
+    }
+
+    public Report runMix(MixOptions options) throws InterruptedException {
+        List<QueryRecord> records = new ArrayList<>();
+        records.add(new SerialRunner(client, options.timeout())
+                .runQuery(
+                        "first",
+                        generator.drawQuery(QueryKind.D1, new SplittableRandom(options.seed())),
+                        options.checkInterval() > 0));
+        MixRunner runner = new MixRunner(client, generator, options);
+        runner.startClients();
+        runner.awaitWarmUp();
+        MetricsSnapshot before = MetricsSnapshot.scrape(urlsByNode);
+        runner.awaitMeasurement();
+        ClusterUsage usage = ClusterUsage.between(before, MetricsSnapshot.scrape(urlsByNode));
+        records.addAll(runner.awaitRecords());
+        List<QueryRecord> measured = records.stream().filter(runner::isMeasured).toList();
+        return Report.create(options.mix().name().toLowerCase(Locale.ROOT), records, measured, usage, oracle);
+    }
+
+    /** Runs each kind of query alone, with fresh parameters every time. */
+    public Report runSingleQueries(List<QueryKind> kinds, long exportRowCount, SerialOptions options)
+            throws InterruptedException {
+        List<SerialQuery> queries = new ArrayList<>();
+        for (QueryKind kind : kinds) {
+            queries.add((runner, random, isChecked) -> runner.runQuery(
+                    kind.name(),
+                    kind.isExport()
+                            ? generator.drawExport(kind, exportRowCount, random)
+                            : generator.drawQuery(kind, random),
+                    isChecked));
+        }
+        return runSerially("single", queries, options);
+    }
+
+    /** Runs each statement alone. Page sizes are checked, but the oracle knows only the workload's queries. */
+    public Report runStatements(List<String> statements, SerialOptions options) throws InterruptedException {
+        List<SerialQuery> queries = new ArrayList<>();
+        for (String sql : statements) {
+            String className = "statement %02d".formatted(queries.size() + 1);
+            queries.add((runner, _, _) -> runner.runSql(className, sql));
+        }
+        return runSerially("single", queries, options);
+    }
+
+    public Report runExport(QueryKind kind, long rowCount, ReadPlan plan, SerialOptions options)
+            throws InterruptedException {
+        SerialQuery query = (runner, random, isChecked) ->
+                runner.runQuery(kind.name(), generator.drawExport(kind, rowCount, random), plan, isChecked);
+        return runSerially("export", List.of(query), options);
+    }
+
+    /** Hashing rows would slow the client, so only the answers of the warm-up runs are checked. */
+    private Report runSerially(String name, List<SerialQuery> queries, SerialOptions options)
+            throws InterruptedException {
+        SerialRunner runner = new SerialRunner(client, options.timeout());
+        RandomGenerator random = new SplittableRandom(options.seed());
+        List<QueryRecord> records = new ArrayList<>();
+        for (SerialQuery query : queries) {
+            for (int run = 0; run < options.warmUpCount(); run++) {
+                records.add(query.run(runner, random, options.checksAnswers()));
+            }
+        }
+        int warmUpRecordCount = records.size();
+        MetricsSnapshot before = MetricsSnapshot.scrape(urlsByNode);
+        for (SerialQuery query : queries) {
+            for (int run = 0; run < options.runCount(); run++) {
+                records.add(query.run(runner, random, /* isChecked= */ false));
+            }
+        }
+        ClusterUsage usage = ClusterUsage.between(before, MetricsSnapshot.scrape(urlsByNode));
+        return Report.create(name, records, records.subList(warmUpRecordCount, records.size()), usage, oracle);
+    }
+}

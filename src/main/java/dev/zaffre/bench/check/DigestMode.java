@@ -1,0 +1,21 @@
+package dev.zaffre.bench.check;
+
+import dev.zaffre.client.PageDecoder;
+import dev.zaffre.client.PageFormat;
+import dev.zaffre.client.ResultColumn;
+import java.util.List;
+
+/** How much of a page goes into its digest. Hashing covers the types of the workload's results. */
+public enum DigestMode {
+    COUNT_ONLY,
+    UNORDERED,
+    ORDERED;
+
+    /** Returns a decoder for the page that starts at {@code offset}. */
+    public PageDecoder<Digest> createDecoder(PageFormat format, List<ResultColumn> columns, long offset) {
+        return switch (format) {
+            case JSON -> new JsonPageDigester(columns, this, offset);
+            case ARROW -> new ArrowPageDigester(this, offset);
+        };
+    }
+}

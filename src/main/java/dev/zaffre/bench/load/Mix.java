@@ -1,0 +1,9 @@
+package dev.zaffre.bench.load;
+
+/** The workload's mixes of client classes. */
+public enum Mix {
+    /** Dashboards arrive on a schedule, and analysts keep their queries open for a fixed period. */
+    STEADY,
+    /** Every client submits again as soon as it has read its last page. */
+    SATURATION
+}

@@ -1,0 +1,24 @@
+package dev.zaffre.bench.load;
+
+import java.time.Duration;
+
+/**
+ * The parameters of a run of a mix.
+ *
+ * @param dashboardRate dashboard queries per second in the steady mix
+ * @param clientScale multiplies the number of closed-loop clients in each class
+ * @param analystPeriod how long an analyst of the steady mix keeps a query open
+ * @param timeout a dashboard query that takes longer has failed
+ * @param checkInterval the oracle checks one in this many answers of each kind, and the 1st, 2nd, 4th, 8th and so on;
+ *     0 checks none
+ */
+public record MixOptions(
+        Mix mix,
+        Duration warmUp,
+        Duration duration,
+        long seed,
+        double dashboardRate,
+        double clientScale,
+        Duration analystPeriod,
+        Duration timeout,
+        int checkInterval) {}

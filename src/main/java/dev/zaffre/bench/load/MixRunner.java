@@ -1,0 +1,213 @@
+package dev.zaffre.bench.load;
+
+import dev.zaffre.bench.load.ReadPlan.Ending;
+import dev.zaffre.bench.workload.QueryGenerator;
+import dev.zaffre.bench.workload.QueryKind;
+import dev.zaffre.bench.workload.WorkloadQuery;
+import dev.zaffre.client.ZaffreClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Phaser;
+import java.util.random.RandomGenerator;
+
+/** Runs the clients of a mix, each on a virtual thread. The run's clock starts at construction. */
+public final class MixRunner {
+    private static final String DASHBOARD = "dashboard";
+    private static final String ANALYST = "analyst";
+    private static final String SLOW_EXPORT = "slow export";
+    private static final String FAST_EXPORT = "fast export";
+    private static final int TILE_COUNT = 10;
+    private static final int REFRESH_SECONDS = 5;
+    private static final Duration EXPORT_PAUSE = Duration.ofSeconds(10);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final List<QueryKind> DASHBOARD_KINDS =
+            List.of(QueryKind.D1, QueryKind.D2, QueryKind.D3, QueryKind.D4);
+    private static final List<QueryKind> ANALYST_KINDS = List.of(QueryKind.A1, QueryKind.A2, QueryKind.A3);
+    private static final List<QueryKind> EXPORT_KINDS = List.of(QueryKind.E1, QueryKind.E2);
+
+    private final ZaffreClient client;
+    private final QueryGenerator generator;
+    private final MixOptions options;
+    private final SplittableRandom clientSeeds;
+    private final Deadline start = Deadline.now();
+    private final Deadline measurementStart;
+    private final Deadline end;
+    /** One party for each running thread, and one for the caller of {@link #awaitRecords}. */
+    private final Phaser threads = new Phaser(1);
+
+    private final Queue<QueryRecord> records = new ConcurrentLinkedQueue<>();
+    private final Map<String, Long> submissionCounts = new ConcurrentHashMap<>();
+
+    private interface Task {
+        void run() throws InterruptedException;
+    }
+
+    private interface ClientStep {
+        void runQuery(RandomGenerator random) throws InterruptedException;
+    }
+
+    public MixRunner(ZaffreClient client, QueryGenerator generator, MixOptions options) {
+        this.client = client;
+        this.generator = generator;
+        this.options = options;
+        clientSeeds = new SplittableRandom(options.seed());
+        measurementStart = start.plus(options.warmUp());
+        end = measurementStart.plus(options.duration());
+    }
+
+    public void startClients() {
+        if (options.mix() == Mix.STEADY) {
+            startDashboardServices();
+            startClients(570, options.analystPeriod(), this::runSteadyAnalyst);
+            startClients(16, EXPORT_PAUSE, random -> runExport(SLOW_EXPORT, ReadPlan.SLOW_EXPORT, random));
+            startClients(4, EXPORT_PAUSE, random -> {
+                runExport(FAST_EXPORT, ReadPlan.FAST_EXPORT, random);
+                pause(EXPORT_PAUSE);
+            });
+        } else {
+            Duration rampUp = options.warmUp().dividedBy(2);
+            startClients(400, rampUp, random -> runAndClose(createDashboardRun(Deadline.now(), random)));
+            startClients(180, rampUp, this::runSaturatingAnalyst);
+            startClients(16, rampUp, random -> runExport(SLOW_EXPORT, ReadPlan.SLOW_EXPORT, random));
+            startClients(4, rampUp, random -> runExport(FAST_EXPORT, ReadPlan.FAST_EXPORT, random));
+        }
+    }
+
+    public void awaitWarmUp() throws InterruptedException {
+        measurementStart.sleepUntilPassed();
+    }
+
+    public void awaitMeasurement() throws InterruptedException {
+        end.sleepUntilPassed();
+    }
+
+    /** Waits until every client has closed its last query, and returns all queries, those of the warm-up included. */
+    public List<QueryRecord> awaitRecords() {
+        threads.arriveAndAwaitAdvance();
+        return List.copyOf(records);
+    }
+
+    /** A query counts if it arrived after the warm-up. A slow export outlasts most runs, so it counts if it was open. */
+    public boolean isMeasured(QueryRecord record) {
+        long nanos = record.className().equals(SLOW_EXPORT) ? record.endNanos() : record.arrivalNanos();
+        return !new Deadline(nanos).isBefore(measurementStart);
+    }
+
+    private void startDashboardServices() {
+        int serviceCount = (int) Math.ceil(options.dashboardRate() * REFRESH_SECONDS / TILE_COUNT);
+        for (int service = 0; service < serviceCount; service++) {
+            Duration period = Duration.ofNanos((long) (1e9 * serviceCount * TILE_COUNT / options.dashboardRate()));
+            RandomGenerator random = clientSeeds.split();
+            startThread(() -> runDashboardService(period, random));
+        }
+    }
+
+    private void runDashboardService(Duration period, RandomGenerator random) throws InterruptedException {
+        Deadline firstArrival = start.plus(Duration.ofNanos(random.nextLong(period.toNanos())));
+        for (Deadline arrival = firstArrival; arrival.isBefore(end); arrival = arrival.plus(period)) {
+            arrival.sleepUntilPassed();
+            for (int tile = 0; tile < TILE_COUNT; tile++) {
+                QueryRun run = createDashboardRun(arrival, random);
+                startThread(() -> {
+                    run.read(client);
+                    records.add(run.close());
+                });
+            }
+        }
+    }
+
+    /** Starts closed-loop clients at even intervals over {@code rampUp}. */
+    private void startClients(int unscaledCount, Duration rampUp, ClientStep step) {
+        int clientCount = (int) Math.ceil(unscaledCount * options.clientScale());
+        for (int index = 0; index < clientCount; index++) {
+            Deadline firstArrival = start.plus(rampUp.multipliedBy(index).dividedBy(clientCount));
+            RandomGenerator random = clientSeeds.split();
+            startThread(() -> {
+                firstArrival.limitTo(end).sleepUntilPassed();
+                while (!end.hasPassed()) {
+                    step.runQuery(random);
+                }
+            });
+        }
+    }
+
+    private QueryRun createDashboardRun(Deadline arrival, RandomGenerator random) {
+        Submission submission = createSubmission(DASHBOARD, drawQuery(DASHBOARD_KINDS, random));
+        return new QueryRun(submission, ReadPlan.DASHBOARD, arrival, arrival.plus(options.timeout()));
+    }
+
+    private void runSteadyAnalyst(RandomGenerator random) throws InterruptedException {
+        int variant = random.nextInt(10);
+        boolean cancelsAtOnce = variant == 0;
+        WorkloadQuery query = variant == 1 ? generator.drawWithUniqueFilter(random) : drawQuery(ANALYST_KINDS, random);
+        ReadPlan plan =
+                drawAnalystPlan(Duration.ofSeconds(1), cancelsAtOnce ? Ending.SUBMISSION : Ending.DEADLINE, random);
+        Deadline closeTime = Deadline.after(options.analystPeriod()).limitTo(end);
+        QueryRun run = new QueryRun(createSubmission(ANALYST, query), plan, Deadline.now(), closeTime);
+        Outcome outcome = run.read(client);
+        if (outcome == Outcome.COMPLETED) {
+            closeTime.sleepUntilPassed();
+        }
+        closeRun(run, outcome);
+    }
+
+    private void runSaturatingAnalyst(RandomGenerator random) throws InterruptedException {
+        Submission submission = createSubmission(ANALYST, drawQuery(ANALYST_KINDS, random));
+        ReadPlan plan = drawAnalystPlan(Duration.ofMillis(200), Ending.DEADLINE, random);
+        runAndClose(new QueryRun(submission, plan, Deadline.now(), end));
+    }
+
+    private void runExport(String className, ReadPlan plan, RandomGenerator random) throws InterruptedException {
+        runAndClose(
+                new QueryRun(createSubmission(className, drawQuery(EXPORT_KINDS, random)), plan, Deadline.now(), end));
+    }
+
+    private void runAndClose(QueryRun run) throws InterruptedException {
+        closeRun(run, run.read(client));
+    }
+
+    /** Closes in the background, because waiting for the server's timings would slow a closed loop. */
+    private void closeRun(QueryRun run, Outcome outcome) throws InterruptedException {
+        startThread(() -> records.add(run.close()));
+        if (outcome == Outcome.REFUSED || outcome == Outcome.FAILED) {
+            pause(RETRY_DELAY);
+        }
+    }
+
+    private Submission createSubmission(String className, WorkloadQuery query) {
+        long ordinal = submissionCounts.merge(className + query.kind(), 1L, Long::sum);
+        int interval = options.checkInterval();
+        return Submission.of(
+                className, query, interval > 0 && (ordinal % interval == 0 || Long.bitCount(ordinal) == 1));
+    }
+
+    private WorkloadQuery drawQuery(List<QueryKind> kinds, RandomGenerator random) {
+        return generator.drawQuery(kinds.get(random.nextInt(kinds.size())), random);
+    }
+
+    private static ReadPlan drawAnalystPlan(Duration pagePause, Ending ending, RandomGenerator random) {
+        return ReadPlan.ofJson(QueryGenerator.drawLogUniform(100, 10_001, random), pagePause, ending);
+    }
+
+    private void pause(Duration duration) throws InterruptedException {
+        Deadline.after(duration).limitTo(end).sleepUntilPassed();
+    }
+
+    private void startThread(Task task) {
+        threads.register();
+        Thread.startVirtualThread(() -> {
+            try {
+                task.run();
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            } finally {
+                threads.arriveAndDeregister();
+            }
+        });
+    }
+}

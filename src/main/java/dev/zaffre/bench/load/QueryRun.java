@@ -1,0 +1,179 @@
+package dev.zaffre.bench.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.zaffre.bench.check.Answer;
+import dev.zaffre.bench.check.Digest;
+import dev.zaffre.bench.load.ReadPlan.Ending;
+import dev.zaffre.bench.workload.WorkloadQuery;
+import dev.zaffre.client.PageFormat;
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryRequest;
+import dev.zaffre.client.QueryStatus;
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query from its client's side: call {@link #read}, then {@link #close}. Every request of the load generator goes
+ * through this class and its {@link PageReader}.
+ */
+final class QueryRun {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Submission submission;
+    private final ReadPlan plan;
+    private final Deadline arrival;
+    private final Deadline deadline;
+
+    private @Nullable Query query;
+    private Outcome outcome = Outcome.CLOSED;
+    private String errorMessage = "";
+    private Digest digest = Digest.EMPTY;
+    private long endNanos;
+    private double submissionMillis;
+    private double firstPageMillis = Double.NaN;
+    private double spooledMillis = Double.NaN;
+    private double lastRowMillis = Double.NaN;
+    private double releaseMillis = Double.NaN;
+
+    QueryRun(Submission submission, ReadPlan plan, Deadline arrival, Deadline deadline) {
+        this.submission = submission;
+        this.plan = plan;
+        this.arrival = arrival;
+        this.deadline = deadline;
+    }
+
+    /** Submits the query and reads it as the plan says. */
+    Outcome read(ZaffreClient client) throws InterruptedException {
+        submissionMillis = arrival.getElapsedMillis();
+        try {
+            query = client.submit(createRequest());
+            if (plan.ending() != Ending.SUBMISSION) {
+                readPages(query);
+            }
+        } catch (IOException | RuntimeException e) {
+            recordFailure(e);
+        }
+        endNanos = System.nanoTime();
+        return outcome;
+    }
+
+    /** Collects the server's timings and deletes the query. This is not part of any measured time. */
+    QueryRecord close() throws InterruptedException {
+        try (Query closedQuery = query) {
+            if (closedQuery != null && plan.ending() != Ending.SUBMISSION && !hasFailed()) {
+                readFinalStatus(closedQuery);
+            }
+        } catch (IOException | RuntimeException e) {
+            recordFailure(e);
+        }
+        WorkloadQuery checkedQuery = submission.checkedQuery();
+        return new QueryRecord(
+                submission.className(),
+                submission.sql(),
+                outcome,
+                errorMessage,
+                arrival.nanos(),
+                endNanos,
+                firstPageMillis,
+                spooledMillis,
+                lastRowMillis,
+                releaseMillis,
+                digest.rowCount(),
+                checkedQuery == null ? null : new Answer(checkedQuery, digest, !Double.isNaN(lastRowMillis)));
+    }
+
+    private QueryRequest createRequest() {
+        boolean hasInlinePage = plan.format() == PageFormat.JSON && plan.ending() == Ending.LAST_ROW;
+        return new QueryRequest(submission.sql(), plan.parallelism() > 1, hasInlinePage ? plan.pageSize() : null);
+    }
+
+    private void readPages(Query query) throws IOException, InterruptedException {
+        PageReader reader = new PageReader(query, plan, submission.getDigestMode(), deadline);
+        while (reader.readPage()) {
+            digest = reader.getDigest();
+            if (Double.isNaN(firstPageMillis)) {
+                firstPageMillis = arrival.getElapsedMillis();
+            }
+            if (reader.isAtEnd()) {
+                lastRowMillis = arrival.getElapsedMillis();
+                outcome = Outcome.COMPLETED;
+                return;
+            }
+            Deadline nextFetch = Deadline.after(plan.pagePause()).limitTo(deadline);
+            if (plan.ending() == Ending.SPOOLED && waitUntilFinished(query, nextFetch)) {
+                return;
+            }
+            nextFetch.sleepUntilPassed();
+        }
+        if (plan.ending() != Ending.DEADLINE) {
+            throw new ZaffreException(ErrorCode.QUERY_TIMEOUT, "The client's timeout passed");
+        }
+    }
+
+    /** Returns whether the query stopped running before {@code limit}. */
+    private static boolean waitUntilFinished(Query query, Deadline limit) throws IOException, InterruptedException {
+        while (query.fetchStatus().isRunning()) {
+            if (limit.hasPassed()) {
+                return false;
+            }
+            Deadline.after(POLL_INTERVAL).limitTo(limit).sleepUntilPassed();
+        }
+        return true;
+    }
+
+    private void readFinalStatus(Query query) throws IOException, InterruptedException {
+        Deadline releaseDeadline = Deadline.after(RELEASE_TIMEOUT);
+        QueryStatus status = query.fetchStatus();
+        while (isAwaitingRelease(status) && !releaseDeadline.hasPassed()) {
+            Thread.sleep(POLL_INTERVAL);
+            status = query.fetchStatus();
+        }
+        if (status.state() == QueryStatus.State.SPOOLED) {
+            JsonNode statistics = status.statistics();
+            double spooledAfterMillis = statistics.path("spooled_after_ms").asDouble(Double.NaN);
+            spooledMillis = submissionMillis + spooledAfterMillis;
+            releaseMillis =
+                    statistics.path("released_after_ms").asDouble(Double.POSITIVE_INFINITY) - spooledAfterMillis;
+        } else if (status.state() == QueryStatus.State.FAILED) {
+            outcome = Outcome.FAILED;
+            errorMessage = status.error().path("code").asText() + ": "
+                    + status.error().path("message").asText();
+        }
+        if (outcome == Outcome.COMPLETED && status.rowCount() != digest.rowCount()) {
+            throw new PageReader.WrongPageException(
+                    "The pages have " + digest.rowCount() + " rows, but the status has " + status.rowCount());
+        }
+    }
+
+    private static boolean isAwaitingRelease(QueryStatus status) {
+        return status.state() == QueryStatus.State.SPOOLED
+                && !status.statistics().hasNonNull("released_after_ms");
+    }
+
+    private boolean hasFailed() {
+        return outcome != Outcome.COMPLETED && outcome != Outcome.CLOSED;
+    }
+
+    /** Keeps the first failure only. */
+    private void recordFailure(Throwable failure) {
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            recordFailure(failure.getCause());
+        } else if (!hasFailed()) {
+            ZaffreException error = ZaffreException.from(failure);
+            boolean isRefusal = error.getCode() == ErrorCode.BUSY && query == null;
+            outcome = switch (failure) {
+                case PageReader.WrongPageException _ -> Outcome.WRONG;
+                default -> isRefusal ? Outcome.REFUSED : Outcome.FAILED;
+            };
+            errorMessage = failure instanceof ZaffreException
+                    ? error.getCode() + ": " + error.getMessage()
+                    : failure.toString();
+        }
+    }
+}

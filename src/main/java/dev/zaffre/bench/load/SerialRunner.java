@@ -1,0 +1,35 @@
+package dev.zaffre.bench.load;
+
+import dev.zaffre.bench.load.ReadPlan.Ending;
+import dev.zaffre.bench.workload.WorkloadQuery;
+import dev.zaffre.client.ZaffreClient;
+import java.time.Duration;
+
+/** Runs queries one at a time; a query that takes longer than {@code timeout} has failed. */
+public record SerialRunner(ZaffreClient client, Duration timeout) {
+    /** Reads a workload query without pauses: an export as Arrow, any other as JSON. */
+    public QueryRecord runQuery(String className, WorkloadQuery query, boolean isChecked) throws InterruptedException {
+        ReadPlan plan = switch (query.kind()) {
+            case D1, D2, D3, D4 -> ReadPlan.DASHBOARD;
+            case A1, A2, A3 -> ReadPlan.ofJson(10_000, Duration.ZERO, Ending.LAST_ROW);
+            case E1, E2 -> ReadPlan.FAST_EXPORT.withEnding(Ending.LAST_ROW);
+        };
+        return runQuery(className, query, plan, isChecked);
+    }
+
+    public QueryRecord runQuery(String className, WorkloadQuery query, ReadPlan plan, boolean isChecked)
+            throws InterruptedException {
+        return run(Submission.of(className, query, isChecked), plan);
+    }
+
+    /** Reads any statement as Arrow, without pauses. */
+    public QueryRecord runSql(String className, String sql) throws InterruptedException {
+        return run(new Submission(className, sql, null), ReadPlan.FAST_EXPORT.withEnding(Ending.LAST_ROW));
+    }
+
+    private QueryRecord run(Submission submission, ReadPlan plan) throws InterruptedException {
+        QueryRun run = new QueryRun(submission, plan, Deadline.now(), Deadline.after(timeout));
+        run.read(client);
+        return run.close();
+    }
+}

@@ -1,0 +1,24 @@
+package dev.zaffre.bench.load;
+
+import dev.zaffre.bench.check.DigestMode;
+import dev.zaffre.bench.workload.WorkloadQuery;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query that a client is about to submit.
+ *
+ * @param className the row of the report that counts it
+ * @param checkedQuery the query's parameters, if the oracle is to check its answer
+ */
+record Submission(String className, String sql, @Nullable WorkloadQuery checkedQuery) {
+    static Submission of(String className, WorkloadQuery query, boolean isChecked) {
+        return new Submission(className, query.toSql(), isChecked ? query : null);
+    }
+
+    DigestMode getDigestMode() {
+        if (checkedQuery == null) {
+            return DigestMode.COUNT_ONLY;
+        }
+        return checkedQuery.kind().isOrdered() ? DigestMode.ORDERED : DigestMode.UNORDERED;
+    }
+}

@@ -1,0 +1,18 @@
+package dev.zaffre.bench.report;
+
+import java.util.stream.DoubleStream;
+
+/** Exact nearest-rank percentiles. They are NaN if there is no sample. */
+public record Distribution(int sampleCount, double p50, double p99, double max) {
+    /** Summarizes the samples that are not NaN. */
+    static Distribution of(DoubleStream samples) {
+        double[] sorted =
+                samples.filter(sample -> !Double.isNaN(sample)).sorted().toArray();
+        return new Distribution(
+                sorted.length, getPercentile(sorted, 50), getPercentile(sorted, 99), getPercentile(sorted, 100));
+    }
+
+    private static double getPercentile(double[] sorted, long percent) {
+        return sorted.length == 0 ? Double.NaN : sorted[(int) Math.ceilDiv(sorted.length * percent, 100) - 1];
+    }
+}

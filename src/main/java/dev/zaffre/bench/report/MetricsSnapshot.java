@@ -1,0 +1,53 @@
+package dev.zaffre.bench.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The counters of every node that answered, at one moment on the System.nanoTime clock. */
+public record MetricsSnapshot(long nanos, Map<String, Map<String, Double>> countersByNode) {
+    private static final Logger LOG = LoggerFactory.getLogger(MetricsSnapshot.class);
+    private static final Pattern COUNTER = Pattern.compile("^(\\w+_total) ([-+.\\dEe]+)$", Pattern.MULTILINE);
+    private static final int TIMEOUT_MILLIS = 5000;
+
+    public static MetricsSnapshot scrape(Map<String, URI> urlsByNode) {
+        long nanos = System.nanoTime();
+        Map<String, Map<String, Double>> countersByNode = new ConcurrentHashMap<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            urlsByNode.forEach((nodeId, url) -> executor.execute(() -> {
+                try {
+                    countersByNode.put(nodeId, parseCounters(fetchText(url.resolve("/metrics"))));
+                } catch (IOException e) {
+                    LOG.warn("The report omits the metrics of {}: {}", nodeId, e.toString());
+                }
+            }));
+        }
+        return new MetricsSnapshot(nanos, countersByNode);
+    }
+
+    static Map<String, Double> parseCounters(String text) {
+        Matcher matcher = COUNTER.matcher(text);
+        return matcher.results().collect(toMap(match -> match.group(1), match -> Double.parseDouble(match.group(2))));
+    }
+
+    private static String fetchText(URI url) throws IOException {
+        URLConnection connection = url.toURL().openConnection();
+        connection.setConnectTimeout(TIMEOUT_MILLIS);
+        connection.setReadTimeout(TIMEOUT_MILLIS);
+        try (InputStream body = connection.getInputStream()) {
+            return new String(body.readAllBytes(), UTF_8);
+        }
+    }
+}

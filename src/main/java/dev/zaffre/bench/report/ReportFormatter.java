@@ -1,0 +1,106 @@
+package dev.zaffre.bench.report;
+
+import com.google.errorprone.annotations.FormatMethod;
+import dev.zaffre.common.TextTable;
+import dev.zaffre.common.Units;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Formats a report as text. */
+public final class ReportFormatter {
+    private static final int PRINTED_WRONG_ANSWER_LIMIT = 5;
+
+    private ReportFormatter() {}
+
+    public static String formatReport(Report report) {
+        ClusterUsage cluster = report.cluster();
+        StringBuilder text = new StringBuilder();
+        text.append(format("%s: %.1f s measured%n%n", report.benchmark(), cluster.seconds()))
+                .append(formatCounts(report))
+                .append("\nMilliseconds, as p50 / p99 / max:\n")
+                .append(formatTimes(report))
+                .append(format("%nFirst query: %s ms%n", formatMillis(report.firstQueryMs())));
+        if (!cluster.cpuCoresByNode().isEmpty()) {
+            text.append(format(
+                            "CPU cores: busiest node %.2f, median node %.2f%n",
+                            cluster.busiestNodeCpuCores(), cluster.medianNodeCpuCores()))
+                    .append(format("Bytes between nodes: %s%n", Units.formatSize(cluster.networkBytes())))
+                    .append(format("Cache hit rates: %s%n", formatHitRates(cluster.cacheHitRates())));
+        }
+        report.errors()
+                .forEach((code, count) -> text.append(format(
+                        "Error, %d times: %s%n", count, report.errorExamples().get(code))));
+        report.wrongAnswers().stream()
+                .limit(PRINTED_WRONG_ANSWER_LIMIT)
+                .forEach(answer -> text.append(format(
+                        "WRONG ANSWER: %s%n%s", answer.reason(), answer.sql().indent(4))));
+        return text.append(format(
+                        "Answers: %d checked against the oracle, %d wrong%n",
+                        report.checkedAnswerCount(), report.wrongAnswers().size()))
+                .toString();
+    }
+
+    private static String formatCounts(Report report) {
+        List<String> header = List.of(
+                "class", "completed", "per s", "closed early", "refused", "failed", "rows", "rows/s per client");
+        return formatTable(
+                report,
+                header,
+                row -> List.of(
+                        row.name(),
+                        format("%,d", row.completions()),
+                        format("%,.1f", row.completions() / report.cluster().seconds()),
+                        format("%,d", row.closedEarly()),
+                        format("%,d", row.refusals()),
+                        format("%,d", row.failures()),
+                        format("%,d", row.rowCount()),
+                        format("%,.0f", row.rowsPerSecond())));
+    }
+
+    private static String formatTimes(Report report) {
+        return formatTable(
+                report,
+                List.of("class", "first page", "SPOOLED", "last row", "SPOOLED to release"),
+                row -> List.of(
+                        row.name(),
+                        formatDistribution(row.firstPageMs()),
+                        formatDistribution(row.spooledMs()),
+                        formatDistribution(row.lastRowMs()),
+                        formatDistribution(row.releaseMs())));
+    }
+
+    private static String formatTable(Report report, List<String> header, Function<ClassReport, List<String>> cells) {
+        return new TextTable(header, index -> index > 0)
+                .formatRows(report.classes().stream().map(cells).toList());
+    }
+
+    private static String formatHitRates(Map<String, Double> hitRates) {
+        return hitRates.isEmpty()
+                ? "-"
+                : hitRates.entrySet().stream()
+                        .map(entry -> format("%s %.1f%%", entry.getKey(), 100 * entry.getValue()))
+                        .collect(Collectors.joining(", "));
+    }
+
+    private static String formatDistribution(Distribution times) {
+        return times.sampleCount() == 0
+                ? "-"
+                : formatMillis(times.p50()) + " / " + formatMillis(times.p99()) + " / " + formatMillis(times.max());
+    }
+
+    private static String formatMillis(double millis) {
+        if (!Double.isFinite(millis)) {
+            return Double.isNaN(millis) ? "-" : "inf";
+        }
+        return millis < 100 ? format("%.1f", millis) : format("%.0f", millis);
+    }
+
+    @FormatMethod
+    private static String format(String template, @Nullable Object... arguments) {
+        return String.format(Locale.ROOT, template, arguments);
+    }
+}

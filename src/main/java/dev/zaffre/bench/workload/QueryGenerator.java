@@ -1,0 +1,72 @@
+package dev.zaffre.bench.workload;
+
+import dev.zaffre.bench.data.Customers;
+import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.data.Products;
+import dev.zaffre.bench.data.Sales;
+import dev.zaffre.bench.data.Stores;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/** Draws query parameters. It is thread-safe; each client brings its own random generator. */
+public final class QueryGenerator {
+    private static final long MINIMUM_EXPORT_ROW_COUNT = 1_000_000;
+    private static final long MAXIMUM_EXPORT_ROW_COUNT = 50_000_000;
+    private static final double PRODUCT_MATCH_RATE = 0.99;
+    private static final int NAME_FILTER_RADIX = 36;
+
+    private final double exportRowsPerDay;
+    /** Starts at the first number with two digits. */
+    private final AtomicLong nextNameFilter = new AtomicLong(NAME_FILTER_RADIX);
+
+    public QueryGenerator(DatasetSpec spec) {
+        exportRowsPerDay = spec.saleCount() * PRODUCT_MATCH_RATE / Sales.DAY_COUNT;
+    }
+
+    public WorkloadQuery drawQuery(QueryKind kind, RandomGenerator random) {
+        return switch (kind) {
+            case D1 -> drawRange(kind, random.nextInt(1, 8), random.nextInt(Stores.REGION_COUNT), random);
+            case D2 -> drawRange(kind, random.nextInt(1, 8), random.nextInt(Products.CATEGORY_COUNT), random);
+            case D3 -> drawRange(kind, 7, Stores.selectStoreId(random.nextDouble()), random);
+            case D4 -> drawRange(kind, 1, Stores.selectStoreId(random.nextDouble()), random);
+            case A1 -> drawRange(kind, 90, random.nextInt(Products.MINIMUM_COST, Products.MAXIMUM_COST), random);
+            case A2 -> drawRange(kind, 30, random.nextInt(Customers.SEGMENT_COUNT), random);
+            case A3 -> drawRange(kind, 30, random.nextInt(Products.SUBCATEGORY_COUNT), random);
+            case E1, E2 ->
+                drawExport(kind, drawLogUniform(MINIMUM_EXPORT_ROW_COUNT, MAXIMUM_EXPORT_ROW_COUNT, random), random);
+        };
+    }
+
+    /** Draws A1 or A3 with a {@code product_name LIKE} filter that this generator has not used before. */
+    public WorkloadQuery drawWithUniqueFilter(RandomGenerator random) {
+        WorkloadQuery query = drawQuery(random.nextBoolean() ? QueryKind.A1 : QueryKind.A3, random);
+        String characters = Long.toString(nextNameFilter.getAndIncrement(), NAME_FILTER_RADIX)
+                .toUpperCase(Locale.ROOT);
+        return new WorkloadQuery(
+                query.kind(), query.firstDay(), query.dayCount(), query.parameter(), query.secondsPerDay(), characters);
+    }
+
+    /** Draws an export of about {@code rowCount} rows, or of the whole table if that is smaller. */
+    public WorkloadQuery drawExport(QueryKind kind, long rowCount, RandomGenerator random) {
+        double days = rowCount / exportRowsPerDay;
+        int dayCount = Math.clamp(Math.round(days), 1, Sales.DAY_COUNT);
+        int secondsPerDay = Math.clamp(Math.round(days * Sales.SECONDS_PER_DAY), 1, Sales.SECONDS_PER_DAY);
+        return new WorkloadQuery(kind, drawFirstDay(dayCount, random), dayCount, 0, secondsPerDay, "");
+    }
+
+    /** Draws from [minimum, maximum), with the same probability for each order of magnitude. */
+    public static long drawLogUniform(long minimum, long maximum, RandomGenerator random) {
+        return (long) (minimum * Math.pow((double) maximum / minimum, random.nextDouble()));
+    }
+
+    private static WorkloadQuery drawRange(QueryKind kind, int dayCount, int parameter, RandomGenerator random) {
+        return new WorkloadQuery(kind, drawFirstDay(dayCount, random), dayCount, parameter, Sales.SECONDS_PER_DAY, "");
+    }
+
+    /** The age of the range's last date is log-uniform, which favors recent dates. */
+    private static int drawFirstDay(int dayCount, RandomGenerator random) {
+        int latestFirstDay = Sales.DAY_COUNT - dayCount;
+        return latestFirstDay + 1 - (int) drawLogUniform(1, latestFirstDay + 1L, random);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.zaffre.cli;
+
+import dev.zaffre.bench.Benchmark;
+import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.report.Report;
+import dev.zaffre.bench.report.ReportFormatter;
+import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** The options that all benchmarks share: the cluster, its dataset and the report. */
+final class BenchTarget {
+    @Option(
+            names = "--state-dir",
+            paramLabel = "DIR",
+            description = "A local cluster; replaces --url, --data and --node-url.")
+    @Nullable
+    Path stateDirectory;
+
+    @Option(names = "--url", split = ",", paramLabel = "URL", description = "Coordinator URLs.")
+    List<URI> coordinatorUrls = new ArrayList<>();
+
+    @Option(names = "--data", paramLabel = "DIR", description = "The output of 'generate', or any one shard of it.")
+    @Nullable
+    Path dataDirectory;
+
+    @Option(
+            names = "--node-url",
+            split = ",",
+            paramLabel = "URL",
+            description = "Nodes whose metrics the report covers.")
+    List<URI> nodeUrls = new ArrayList<>();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Seed of the query parameters.")
+    long seed = 1;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            defaultValue = "120s",
+            description = "A dashboard query, or one that runs alone, fails after this long.")
+    Duration timeout;
+
+    @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")
+    @Nullable
+    Path jsonFile;
+
+    interface BenchmarkRun {
+        Report run(Benchmark benchmark) throws InterruptedException;
+    }
+
+    /** Runs a benchmark, prints its report, and returns the exit code. */
+    int runBenchmark(BenchmarkRun run) throws IOException, InterruptedException {
+        if (stateDirectory != null) {
+            ClusterState cluster = ClusterState.read(stateDirectory);
+            return runBenchmark(
+                    run,
+                    cluster.getCoordinatorUrls(),
+                    Path.of(cluster.options().dataDirectory()),
+                    cluster.getUrlsByNode());
+        }
+        if (coordinatorUrls.isEmpty() || dataDirectory == null) {
+            throw Arguments.createError("Specify either --state-dir, or --url and --data");
+        }
+        Map<String, URI> urlsByNode = new HashMap<>();
+        nodeUrls.forEach(url -> urlsByNode.put(url.toString(), url));
+        return runBenchmark(run, coordinatorUrls, dataDirectory, urlsByNode);
+    }
+
+    private int runBenchmark(BenchmarkRun run, List<URI> coordinators, Path data, Map<String, URI> urlsByNode)
+            throws IOException, InterruptedException {
+        try (ZaffreClient client = new ZaffreClient(coordinators)) {
+            Report report = run.run(new Benchmark(client, DatasetSpec.read(data), urlsByNode));
+            System.out.print(ReportFormatter.formatReport(report));
+            if (jsonFile != null) {
+                Json.TEXT.writerWithDefaultPrettyPrinter().writeValue(jsonFile.toFile(), report);
+            }
+            return report.isSuccessful() ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+}

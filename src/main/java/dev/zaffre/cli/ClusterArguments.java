@@ -1,0 +1,90 @@
+package dev.zaffre.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.zaffre.cli.cluster.ClusterOptions;
+import dev.zaffre.cli.cluster.CpuList;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of {@code cluster start}. */
+final class ClusterArguments {
+    private static final int MAXIMUM_NODE_COUNT = 1000;
+
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DIR",
+            description = "One subdirectory of Parquet files per table.")
+    Path dataDirectory;
+
+    @Option(names = "--workers", paramLabel = "N", description = "Worker processes.")
+    int workerCount = 3;
+
+    @Option(names = "--coordinators", paramLabel = "N", description = "Coordinator processes.")
+    int coordinatorCount = 1;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "Workers that hold each file. Default: 2, at most the worker count.")
+    @Nullable
+    Integer replicaCount;
+
+    @Option(names = "--port", paramLabel = "P", description = "The first port; 0 picks free ports.")
+    int firstPort = 8470;
+
+    @Option(
+            names = "--lookup-table",
+            paramLabel = "NAME:KEY_COLUMN",
+            description = "A table that the simulator serves.")
+    List<String> lookupTables = new ArrayList<>();
+
+    @Option(names = "--lookup-shards", paramLabel = "N", description = "Simulator processes.")
+    int lookupShardCount = 1;
+
+    @Option(names = "--server-cpus", paramLabel = "LIST", description = "Pin coordinators and workers, as in 0-15.")
+    @Nullable
+    CpuList serverCpus;
+
+    @Option(names = "--simulator-cpus", paramLabel = "LIST", description = "Pin the simulators.")
+    @Nullable
+    CpuList simulatorCpus;
+
+    @Mixin
+    SettingsOption settings = new SettingsOption();
+
+    ClusterOptions parseOptions() {
+        Arguments.requireRange("--workers", workerCount, 1, MAXIMUM_NODE_COUNT);
+        Arguments.requireRange("--coordinators", coordinatorCount, 1, MAXIMUM_NODE_COUNT);
+        Arguments.requireRange("--lookup-shards", lookupShardCount, 1, MAXIMUM_NODE_COUNT);
+        Arguments.requireRange("--port", firstPort, 0, Arguments.LAST_PORT);
+        int replicas = requireNonNullElse(replicaCount, Math.min(2, workerCount));
+        Arguments.requireRange("--replicas", replicas, 1, workerCount);
+        if (!Files.isDirectory(dataDirectory)) {
+            throw Arguments.createError("--data " + dataDirectory + " is not a directory");
+        }
+        for (String table : lookupTables) {
+            if (!table.matches("[^:]+:[^:]+")) {
+                throw Arguments.createError("Invalid --lookup-table '" + table + "': expected NAME:KEY_COLUMN");
+            }
+        }
+        return new ClusterOptions(
+                dataDirectory.toAbsolutePath().normalize().toString(),
+                coordinatorCount,
+                workerCount,
+                replicas,
+                firstPort,
+                lookupTables,
+                lookupShardCount,
+                settings.parseConfiguration().values(),
+                serverCpus,
+                simulatorCpus,
+                requireNonNullElse(System.getenv("ZAFFRE_JAVA_OPTIONS"), ""));
+    }
+}

@@ -1,0 +1,31 @@
+package dev.zaffre.cli;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Setting;
+import dev.zaffre.common.Units;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+
+@Command(name = "settings", description = "List the configuration keys, with their defaults for this whole machine.")
+final class SettingsCommand implements Runnable {
+    @Override
+    public void run() {
+        SettingCatalog.ALL.stream()
+                .sorted(Comparator.comparing(Setting::key))
+                .forEach(setting -> System.out.printf(
+                        "%s = %s%n    %s%n",
+                        setting.key(), formatValue(Configuration.DEFAULTS.get(setting)), setting.description()));
+    }
+
+    private static String formatValue(Object value) {
+        return switch (value) {
+            case Long byteCount -> Units.formatSize(byteCount);
+            case Duration duration ->
+                duration.toMillisPart() == 0 ? duration.toSeconds() + "s" : duration.toMillis() + "ms";
+            case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
+            default -> value.toString();
+        };
+    }
+}

@@ -1,0 +1,40 @@
+package dev.zaffre.cli.cluster;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a local cluster is started with.
+ *
+ * @param firstPort 0 picks free ports
+ * @param lookupTables each as {@code NAME:KEY_COLUMN}
+ * @param serverCpus the CPUs that coordinators and workers are pinned to, if any
+ * @param javaOptions extra JVM options of every node, separated by spaces
+ */
+public record ClusterOptions(
+        String dataDirectory,
+        int coordinatorCount,
+        int workerCount,
+        int replicaCount,
+        int firstPort,
+        List<String> lookupTables,
+        int lookupShardCount,
+        Map<String, String> settings,
+        @Nullable CpuList serverCpus,
+        @Nullable CpuList simulatorCpus,
+        String javaOptions) {
+
+    int countNodes(Role role) {
+        return switch (role) {
+            case COORDINATOR -> coordinatorCount;
+            case WORKER -> workerCount;
+            case LOOKUP_SIMULATOR -> lookupTables.isEmpty() ? 0 : lookupShardCount;
+        };
+    }
+
+    @Nullable
+    CpuList getCpus(Role role) {
+        return role == Role.LOOKUP_SIMULATOR ? simulatorCpus : serverCpus;
+    }
+}

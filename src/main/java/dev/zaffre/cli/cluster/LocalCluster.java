@@ -1,0 +1,160 @@
+package dev.zaffre.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.LocalImport;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Starts and stops the nodes of a cluster on this machine, with everything that it keeps in one state directory. */
+public final class LocalCluster {
+    private static final String HOST = "127.0.0.1";
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final Path stateDirectory;
+
+    public LocalCluster(Path stateDirectory) {
+        this.stateDirectory = stateDirectory.toAbsolutePath().normalize();
+    }
+
+    /** Imports the data, starts every node and waits until all serve. If one fails, it stops them all. */
+    public ClusterState start(ClusterOptions options, Consumer<String> warningHandler)
+            throws IOException, InterruptedException {
+        Files.createDirectories(stateDirectory);
+        List<StartingNode> startingNodes = new ArrayList<>();
+        try (FileChannel _ = lockState()) {
+            requireStopped();
+            ClusterState cluster = new ClusterState(planNodes(options), options);
+            importTables(cluster).forEach(warningHandler);
+            NodeLauncher launcher = new NodeLauncher(cluster, options.workerCount());
+            for (NodeEntry node : cluster.nodes()) {
+                startingNodes.add(launcher.launchNode(node));
+                cluster = cluster.withNode(startingNodes.getLast().entry());
+                cluster.write(stateDirectory);
+            }
+            awaitServing(startingNodes);
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            killAll(startingNodes);
+            throw e;
+        }
+    }
+
+    /** Replaces the process of a node, which may be running, paused or gone, and waits until the new one serves. */
+    public NodeEntry restartNode(String id) throws IOException, InterruptedException {
+        ClusterState.read(stateDirectory).getNode(id);
+        StartingNode startingNode;
+        try (FileChannel _ = lockState()) {
+            ClusterState cluster = ClusterState.read(stateDirectory);
+            NodeEntry node = cluster.getNode(id);
+            NodeProcess.stopAll(List.of(node));
+            Ports.requireFree(node.httpUrl().getPort());
+            startingNode = new NodeLauncher(cluster, countActiveWorkers(cluster)).launchNode(node);
+            cluster.withNode(startingNode.entry()).write(stateDirectory);
+        }
+        awaitServing(List.of(startingNode));
+        return startingNode.entry();
+    }
+
+    public void stop() throws IOException, InterruptedException {
+        NodeProcess.stopAll(ClusterState.read(stateDirectory).nodes());
+    }
+
+    /** Serializes the launchers that change {@code cluster.json}. Closing the channel releases the lock. */
+    private FileChannel lockState() throws IOException {
+        FileChannel channel = FileChannel.open(stateDirectory.resolve("cluster.lock"), CREATE, WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    private void requireStopped() throws IOException {
+        if (ClusterState.existsIn(stateDirectory)
+                && ClusterState.read(stateDirectory).nodes().stream()
+                        .anyMatch(node -> new NodeProcess(node).isRunning())) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "A cluster is already running in " + stateDirectory + ". Stop it with 'zaffre cluster stop'.");
+        }
+    }
+
+    /** The nodes' HTTP ports come first, in the order of the nodes, and then their RPC ports. */
+    private List<NodeEntry> planNodes(ClusterOptions options) {
+        int nodeCount = Stream.of(Role.values()).mapToInt(options::countNodes).sum();
+        List<Integer> ports = Ports.choosePorts(options.firstPort(), 2 * nodeCount);
+        List<NodeEntry> nodes = new ArrayList<>();
+        for (Role role : Role.values()) {
+            for (int index = 0; index < options.countNodes(role); index++) {
+                String id = role.getName() + "-" + index;
+                nodes.add(new NodeEntry(
+                        id,
+                        role,
+                        0,
+                        URI.create("http://" + HOST + ":" + ports.get(nodes.size())),
+                        stateDirectory.resolve("nodes", id).toString(),
+                        HOST + ":" + ports.get(nodeCount + nodes.size()),
+                        stateDirectory.resolve("logs", id + ".log").toString()));
+            }
+        }
+        return nodes;
+    }
+
+    private static List<String> importTables(ClusterState cluster) throws IOException {
+        Map<String, Path> workerDirectories = new LinkedHashMap<>();
+        cluster.getNodes(Role.WORKER).forEach(node -> workerDirectories.put(node.id(), Path.of(node.directory())));
+        List<Path> coordinatorDirectories = cluster.getNodes(Role.COORDINATOR).stream()
+                .map(node -> Path.of(node.directory()))
+                .toList();
+        ClusterOptions options = cluster.options();
+        Set<String> lookupTableNames = options.lookupTables().stream()
+                .map(table -> table.split(":", 2)[0])
+                .collect(Collectors.toSet());
+        return new LocalImport(workerDirectories, coordinatorDirectories, options.replicaCount())
+                .importTables(Path.of(options.dataDirectory()), lookupTableNames);
+    }
+
+    /** A restarted coordinator must not wait for workers that are down. */
+    private static int countActiveWorkers(ClusterState cluster) {
+        return (int) cluster.getNodes(Role.WORKER).stream()
+                .map(NodeProcess::new)
+                .filter(process -> process.isRunning() && !process.isPaused())
+                .count();
+    }
+
+    private static void awaitServing(List<StartingNode> nodes) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        for (StartingNode awaitedNode : nodes) {
+            NodeEntry entry = awaitedNode.entry();
+            while (!new NodeProcess(entry).isHealthy()) {
+                for (StartingNode node : nodes) {
+                    node.requireAlive();
+                }
+                if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+                    throw new IOException("%s does not serve after %d s (log: %s)"
+                            .formatted(entry.id(), START_TIMEOUT.toSeconds(), entry.logFile()));
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    private static void killAll(List<StartingNode> nodes) {
+        nodes.forEach(node -> node.process().destroyForcibly());
+        nodes.forEach(node -> node.process().onExit().join());
+    }
+}

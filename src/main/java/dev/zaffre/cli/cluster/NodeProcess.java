@@ -1,0 +1,113 @@
+package dev.zaffre.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The process of a node, which another launcher may have started. A pid can be reused, so a process counts as the
+ * node's only while its command line names the node's directory.
+ */
+public record NodeProcess(NodeEntry node) {
+    private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
+    private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+    private static final int HEALTH_TIMEOUT_MILLIS = 2000;
+
+    public enum State {
+        SERVING,
+        /** Running, but starting or unhealthy. */
+        UNAVAILABLE,
+        /** Suspended by SIGSTOP. */
+        PAUSED,
+        STOPPED
+    }
+
+    static String getIdentifyingArgument(NodeEntry node) {
+        return "--directory=" + node.directory();
+    }
+
+    /** Sends SIGTERM to the nodes, then SIGKILL to those that outlast the grace period, and waits until all are gone. */
+    static void stopAll(List<NodeEntry> nodes) throws IOException, InterruptedException {
+        List<NodeProcess> processes = nodes.stream().map(NodeProcess::new).toList();
+        processes.forEach(process -> process.sendSignal(/* isForced= */ process.isPaused()));
+        if (!awaitExit(processes, GRACE_PERIOD)) {
+            processes.forEach(process -> process.sendSignal(/* isForced= */ true));
+            if (!awaitExit(processes, KILL_TIMEOUT)) {
+                throw new IOException("Some nodes still run " + KILL_TIMEOUT.toSeconds() + " s after SIGKILL");
+            }
+        }
+    }
+
+    public State probeState() {
+        if (!isRunning()) {
+            return State.STOPPED;
+        }
+        if (isPaused()) {
+            return State.PAUSED;
+        }
+        return isHealthy() ? State.SERVING : State.UNAVAILABLE;
+    }
+
+    boolean isRunning() {
+        return readProcessFile("cmdline").contains("\0" + getIdentifyingArgument(node) + "\0");
+    }
+
+    boolean isPaused() {
+        return readProcessFile("status").contains("State:\tT");
+    }
+
+    boolean isHealthy() {
+        try {
+            HttpURLConnection connection = (HttpURLConnection)
+                    node.httpUrl().resolve("/health").toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
+            connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
+            int status = connection.getResponseCode();
+            connection.disconnect();
+            return status == HttpURLConnection.HTTP_OK;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static boolean awaitExit(List<NodeProcess> processes, Duration timeout) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (processes.stream().anyMatch(process -> process.isRunning() || process.isExiting())) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    /** An exiting process loses its command line before its last threads have closed its ports. */
+    private boolean isExiting() {
+        String status = readProcessFile("status");
+        return status.startsWith("Name:\tjava\n")
+                && readProcessFile("cmdline").isEmpty()
+                && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    }
+
+    private void sendSignal(boolean isForced) {
+        ProcessHandle.of(node.pid())
+                .filter(_ -> isRunning())
+                .ifPresent(isForced ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+    }
+
+    /** Returns an empty string if the process does not exist. */
+    private String readProcessFile(String name) {
+        try {
+            return new String(Files.readAllBytes(Path.of("/proc", Long.toString(node.pid()), name)), UTF_8);
+        } catch (IOException _) {
+            return "";
+        }
+    }
+}
