@@ -1,0 +1,90 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.lookup.table.RowTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One lock and one memory budget, for one hash partition of every cache of a worker. All methods, and all access to
+ * the tables, need this object's monitor.
+ */
+final class CachePartition {
+    /** Less growth than this does not repay a rebuild. */
+    private static final double MIN_GROWTH_FACTOR = 1.2;
+
+    private static final double RETAINED_FRACTION = 0.6;
+    /** A table that was idle for this long counts as twice its size when a victim is chosen. */
+    private static final double IDLE_DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private record Member(RowCache cache, RowTable table) {
+        double getEvictionWeight(long nowNanos) {
+            return table.getByteCount() * (1 + cache.getIdleNanos(nowNanos) / IDLE_DOUBLING_NANOS);
+        }
+    }
+
+    private final long maxByteCount;
+    private final List<Member> members = new ArrayList<>();
+
+    CachePartition(long maxByteCount) {
+        this.maxByteCount = maxByteCount;
+    }
+
+    void addTable(RowCache cache, RowTable table) {
+        members.add(new Member(cache, table));
+    }
+
+    void freeTable(RowCache cache) {
+        members.stream()
+                .filter(member -> member.cache().equals(cache))
+                .forEach(member -> member.table().free());
+        members.removeIf(member -> member.cache().equals(cache));
+    }
+
+    /** Grows a full table, at the expense of much larger ones if needed, or else evicts some of its entries. */
+    void makeRoom(RowTable table) {
+        long byteCount = table.getByteCount();
+        shrinkTables(maxByteCount - byteCount, 2.5 * byteCount);
+        double growthFactor = Math.min(2, 1 + (double) (maxByteCount - getByteCount()) / byteCount);
+        if (growthFactor >= MIN_GROWTH_FACTOR) {
+            table.rebuild((int) Math.min(1 << 30, table.getCapacity() * growthFactor), table.getEntryCount());
+        } else {
+            table.rebuild(table.getCapacity(), (int) (table.getEntryCount() * RETAINED_FRACTION));
+        }
+    }
+
+    /** Restores the budget after strings were added. */
+    void enforceBudget() {
+        shrinkTables(maxByteCount, 0);
+    }
+
+    /** Shrinks tables that weigh more than {@code minWeight}, heaviest first, down to a total of {@code byteLimit}. */
+    private void shrinkTables(long byteLimit, double minWeight) {
+        while (getByteCount() > byteLimit) {
+            long nowNanos = System.nanoTime();
+            RowTable victim = null;
+            double victimWeight = minWeight;
+            for (Member member : members) {
+                RowTable table = member.table();
+                boolean canShrink = table.getCapacity() > RowTable.MIN_CAPACITY || table.getEntryCount() > 0;
+                if (canShrink && member.getEvictionWeight(nowNanos) > victimWeight) {
+                    victim = table;
+                    victimWeight = member.getEvictionWeight(nowNanos);
+                }
+            }
+            if (victim == null) {
+                return;
+            }
+            victim.rebuild((int) (victim.getCapacity() * RETAINED_FRACTION), (int)
+                    (victim.getEntryCount() * RETAINED_FRACTION));
+        }
+    }
+
+    private long getByteCount() {
+        long byteCount = 0;
+        for (Member member : members) {
+            byteCount += member.table().getByteCount();
+        }
+        return byteCount;
+    }
+}

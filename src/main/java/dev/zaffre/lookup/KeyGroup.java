@@ -1,0 +1,151 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.lookup.source.LookupResult;
+import dev.zaffre.lookup.table.RowBlock;
+import dev.zaffre.lookup.table.RowHeader;
+import dev.zaffre.memory.MemoryContext;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The distinct keys that one probe was the first to miss, and their rows as they arrive. Any batch of any query that
+ * needs one of them holds a reference. The group belongs to the worker: it lives until its last reference is released,
+ * and from then on its keys are no longer sent or retried. Keys and rows are read-only once it is complete.
+ */
+final class KeyGroup {
+    private static final int[] NO_INDEXES = {};
+
+    private final long id;
+    private final RowCache cache;
+    private final boolean isInteractive;
+    private final MemoryContext memory;
+    private final VectorBuilder keys;
+    private final RowBlock rows;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final AtomicInteger unresolvedKeyCount = new AtomicInteger();
+    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+
+    /** Creates a group with one reference. It closes {@code memory}. */
+    KeyGroup(long id, RowCache cache, boolean isInteractive, MemoryContext memory) {
+        this.id = id;
+        this.cache = cache;
+        this.isInteractive = isInteractive;
+        this.memory = memory;
+        this.keys = new VectorBuilder(cache.getProjection().keyType(), memory);
+        this.rows = new RowBlock(cache.getFormat(), memory);
+    }
+
+    long getId() {
+        return id;
+    }
+
+    boolean isInteractive() {
+        return isInteractive;
+    }
+
+    /** Returns a future that completes when every key is found or absent, and fails if any key cannot be resolved. */
+    CompletableFuture<?> getCompletion() {
+        return completion;
+    }
+
+    Vector getKeys() {
+        return keys.build();
+    }
+
+    RowBlock getRows() {
+        return rows;
+    }
+
+    /** Adds a reference, unless the group is already freed. */
+    boolean tryRetain() {
+        return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    void release() {
+        if (referenceCount.decrementAndGet() == 0) {
+            memory.close();
+            cache.removeGroup(this);
+        }
+    }
+
+    /** Copies the keys, once, before any is sent. The group may outlive the dictionary of {@code source}. */
+    void setKeys(Vector source, int[] sourceRows, int keyCount) {
+        if (source.dictionary() == null) {
+            keys.appendRows(source, sourceRows, keyCount);
+        } else {
+            keys.appendRange(flattenKeys(source, sourceRows, keyCount), 0, keyCount);
+        }
+        rows.reset(cache.getFormat(), keyCount);
+        unresolvedKeyCount.set(keyCount);
+    }
+
+    /** Appends keys to a request and returns true, unless nobody waits for them any more. */
+    boolean appendKeys(int[] keyIndexes, VectorBuilder target) {
+        if (completion.isDone() || !tryRetain()) {
+            return false;
+        }
+        try {
+            target.appendRows(keys.build(), keyIndexes, keyIndexes.length);
+            return true;
+        } finally {
+            release();
+        }
+    }
+
+    /** Stores the rows of {@code result} from {@code firstRow} on, and returns the keys that were not processed. */
+    int[] storeRows(int[] keyIndexes, LookupResult result, int firstRow) {
+        if (!tryRetain()) {
+            return NO_INDEXES;
+        }
+        try {
+            int[] unprocessedIndexes = encodeRows(keyIndexes, result.rows().slice(firstRow, keyIndexes.length));
+            if (unresolvedKeyCount.addAndGet(unprocessedIndexes.length - keyIndexes.length) == 0) {
+                completion.complete(true);
+            }
+            return unprocessedIndexes;
+        } finally {
+            release();
+        }
+    }
+
+    void fail(Throwable failure) {
+        completion.completeExceptionally(failure);
+    }
+
+    private Vector flattenKeys(Vector source, int[] sourceRows, int keyCount) {
+        Vector codes = new ScratchVector(source.type(), memory).gather(source, sourceRows, keyCount);
+        return new ScratchVector(source.type(), memory).flatten(codes, keyCount);
+    }
+
+    /** Synchronized because the responses of different shards share the string heap. */
+    private synchronized int[] encodeRows(int[] keyIndexes, Batch response) {
+        int[] unprocessedIndexes = storeStates(keyIndexes, response.columns().getLast());
+        int heapBytesBefore = rows.getHeap().getByteCount();
+        for (int columnIndex = 0; columnIndex < response.columns().size() - 1; columnIndex++) {
+            rows.encodeColumn(columnIndex, response.getColumn(columnIndex), keyIndexes, keyIndexes.length);
+        }
+        cache.recordRowSizes(
+                keyIndexes.length - unprocessedIndexes.length, rows.getHeap().getByteCount() - heapBytesBefore);
+        return unprocessedIndexes;
+    }
+
+    private int[] storeStates(int[] keyIndexes, Vector statuses) {
+        int[] unprocessedIndexes = NO_INDEXES;
+        int unprocessedCount = 0;
+        for (int index = 0; index < keyIndexes.length; index++) {
+            long status = statuses.getLong(index);
+            if (status == LookupResult.FOUND || status == LookupResult.ABSENT) {
+                rows.setHeader(keyIndexes[index], status == LookupResult.FOUND ? RowHeader.FOUND : RowHeader.ABSENT);
+            } else {
+                unprocessedIndexes = unprocessedCount == 0 ? new int[keyIndexes.length] : unprocessedIndexes;
+                unprocessedIndexes[unprocessedCount++] = keyIndexes[index];
+            }
+        }
+        return Arrays.copyOf(unprocessedIndexes, unprocessedCount);
+    }
+}

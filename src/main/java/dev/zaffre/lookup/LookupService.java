@@ -1,0 +1,113 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.lookup.source.LookupSource;
+import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.lookup.source.SimulatorSource;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** The lookup joins of one worker, which share a cache and the requests in flight. */
+public final class LookupService implements AutoCloseable {
+    /** The rest of the cache pool covers the rounding of allocations, and tables that are being rebuilt. */
+    private static final double TABLE_SHARE = 0.85;
+    /** The cache also deduplicates the keys in flight. It takes this much from the buffer pool if its share is less. */
+    private static final long MIN_CACHE_BYTES = 4 << 20;
+
+    private final StoreClient client;
+    private final CacheRegistry registry;
+    private final Map<String, Duration> maxStalenessByTable;
+    private final long taskWindowBytes;
+
+    /** Uses the store at {@link LookupSettings#ENDPOINTS}, and all of {@code cachePool}. */
+    public LookupService(Transport transport, Configuration configuration, Metrics metrics, MemoryPool cachePool) {
+        this(
+                new SimulatorSource(transport, configuration.get(LookupSettings.ENDPOINTS)),
+                transport.getScheduler(),
+                configuration,
+                metrics,
+                cachePool);
+    }
+
+    public LookupService(
+            LookupSource source,
+            ScheduledExecutorService scheduler,
+            Configuration configuration,
+            Metrics metrics,
+            MemoryPool cachePool) {
+        MemoryPool bufferPool =
+                new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), configuration.get(LookupSettings.BUFFER_LIMIT));
+        client = StoreClient.create(
+                source, scheduler, configuration, bufferPool.createContext(), LookupMetrics.register(metrics));
+        long cacheBytes = (long) (cachePool.getLimit() * TABLE_SHARE);
+        registry = cacheBytes >= MIN_CACHE_BYTES
+                ? new CacheRegistry(client, cachePool, cacheBytes)
+                : new CacheRegistry(client, bufferPool, MIN_CACHE_BYTES);
+        maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
+        taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);
+        metrics.registerGauge(
+                "zaffre_lookup_buffer_bytes", "Keys in flight, responses and dictionaries.", bufferPool::getUsedBytes);
+        List<ShardQueue> shardQueues = client.shardQueues();
+        metrics.registerGauge(
+                "zaffre_lookup_in_flight_requests",
+                "Requests that the store has not answered yet.",
+                () -> shardQueues.stream()
+                        .mapToLong(ShardQueue::getInFlightRequestCount)
+                        .sum());
+    }
+
+    /** Returns the factory of one join of one query, and starts the version check that the join needs. */
+    public OperatorFactory createJoinFactory(PlanNode.LookupJoin node, FragmentContext fragment) {
+        if (client.shardQueues().isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.LOOKUP_FAILED,
+                    "Cannot look up table %s: %s is not set on this worker"
+                            .formatted(node.tableName(), LookupSettings.ENDPOINTS.key()));
+        }
+        Duration maxStaleness =
+                maxStalenessByTable.getOrDefault(node.tableName().toLowerCase(Locale.ROOT), Duration.ZERO);
+        long freshNanos = fragment.cpuAccount().getStartNanos() - maxStaleness.toNanos();
+        CacheLease lease = new CacheLease(registry, createProjection(node), freshNanos);
+        return new OperatorFactory() {
+            @Override
+            public Operator createOperator(OperatorContext context) {
+                return new LookupJoinOperator(node, lease, client.metrics(), taskWindowBytes, context);
+            }
+
+            @Override
+            public void close() {
+                lease.close();
+            }
+        };
+    }
+
+    /** Frees the caches, each when its last join has closed. */
+    @Override
+    public void close() {
+        registry.close();
+    }
+
+    /** Sorts the columns, so that queries share a cache whatever their column order. */
+    private static Projection createProjection(PlanNode.LookupJoin node) {
+        List<Column> columns = node.lookupColumns().stream()
+                .distinct()
+                .sorted(Comparator.comparing(Column::name))
+                .toList();
+        return new Projection(node.tableName(), node.input().getOutputTypes().get(node.probeKey()), columns);
+    }
+}

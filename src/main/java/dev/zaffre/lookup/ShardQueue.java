@@ -1,0 +1,105 @@
+package dev.zaffre.lookup;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the requests and bytes in flight from a worker to one shard. A request keeps its permit during retries, so a
+ * retry never waits for the queue, and returns it on its response, whatever the pace of its queries.
+ */
+final class ShardQueue {
+    /** The share of the limits that bulk requests may use; the rest is always free for interactive ones. */
+    private static final double BULK_SHARE = 0.75;
+
+    private record Entry(StoreRequest request, long submitNanos) {}
+
+    private record Permit(Entry entry, long byteCount) {}
+
+    private final int maxRequestCount;
+    private final long maxByteCount;
+
+    @GuardedBy("this")
+    private final Queue<Entry> interactiveEntries = new ArrayDeque<>();
+
+    @GuardedBy("this")
+    private final Queue<Entry> bulkEntries = new ArrayDeque<>();
+
+    @GuardedBy("this")
+    private int requestCount;
+
+    @GuardedBy("this")
+    private int bulkRequestCount;
+
+    @GuardedBy("this")
+    private long byteCount;
+
+    private volatile long lastResponseNanos = System.nanoTime();
+
+    ShardQueue(int maxRequestCount, long maxByteCount) {
+        this.maxRequestCount = maxRequestCount;
+        this.maxByteCount = maxByteCount;
+    }
+
+    void submitRequest(StoreRequest request) {
+        synchronized (this) {
+            (request.isInteractive() ? interactiveEntries : bulkEntries).add(new Entry(request, System.nanoTime()));
+        }
+        startRequests();
+    }
+
+    /** Restarts the timeout of the queued requests, which counts only while the shard answers nothing. */
+    void recordResponse() {
+        lastResponseNanos = System.nanoTime();
+    }
+
+    synchronized int getInFlightRequestCount() {
+        return requestCount;
+    }
+
+    private void startRequests() {
+        for (Permit permit = acquirePermit(); permit != null; permit = acquirePermit()) {
+            Permit acquired = permit;
+            Entry entry = permit.entry();
+            long startNanos = entry.submitNanos() + Math.max(0, lastResponseNanos - entry.submitNanos());
+            CompletableFuture<?> completion = entry.request().execute(startNanos);
+            if (completion.isDone()) {
+                releasePermit(acquired);
+            } else {
+                var _ = completion.whenComplete((_, _) -> {
+                    releasePermit(acquired);
+                    startRequests();
+                });
+            }
+        }
+    }
+
+    /** Prefers interactive requests, but keeps a quarter of the permits in use for bulk requests that wait. */
+    private synchronized @Nullable Permit acquirePermit() {
+        boolean isBulkStarved = !bulkEntries.isEmpty() && bulkRequestCount < maxRequestCount / 4;
+        boolean isBulk = interactiveEntries.isEmpty() || isBulkStarved;
+        Queue<Entry> entries = isBulk ? bulkEntries : interactiveEntries;
+        if (entries.isEmpty()) {
+            return null;
+        }
+        long requestBytes = entries.element().request().estimateResponseBytes();
+        double share = isBulk && !isBulkStarved ? BULK_SHARE : 1;
+        boolean exceedsLimit =
+                requestCount >= maxRequestCount * share || byteCount + requestBytes > maxByteCount * share;
+        if (requestCount > 0 && exceedsLimit) {
+            return null;
+        }
+        requestCount++;
+        bulkRequestCount += isBulk ? 1 : 0;
+        byteCount += requestBytes;
+        return new Permit(entries.remove(), requestBytes);
+    }
+
+    private synchronized void releasePermit(Permit permit) {
+        requestCount--;
+        bulkRequestCount -= permit.entry().request().isInteractive() ? 0 : 1;
+        byteCount -= permit.byteCount();
+    }
+}

@@ -1,0 +1,42 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.lookup.source.LookupSource;
+import dev.zaffre.memory.MemoryContext;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
+
+/**
+ * What all lookups of a worker share.
+ *
+ * @param shardQueues one for each shard of {@code source}
+ * @param bufferMemory for keys in flight and their responses, which belong to no query
+ */
+record StoreClient(
+        LookupSource source,
+        List<ShardQueue> shardQueues,
+        RetryingCall.Policy retryPolicy,
+        MemoryContext bufferMemory,
+        LookupMetrics metrics) {
+
+    static StoreClient create(
+            LookupSource source,
+            ScheduledExecutorService scheduler,
+            Configuration configuration,
+            MemoryContext bufferMemory,
+            LookupMetrics metrics) {
+        int shardCount = source.getShardCount();
+        int maxRequestCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_REQUESTS);
+        long maxByteCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_BYTES);
+        List<ShardQueue> shardQueues = Stream.generate(() -> new ShardQueue(maxRequestCount, maxByteCount / shardCount))
+                .limit(shardCount)
+                .toList();
+        RetryingCall.Policy retryPolicy = new RetryingCall.Policy(
+                scheduler,
+                configuration.get(LookupSettings.TIMEOUT),
+                configuration.get(LookupSettings.HEDGE_DELAY),
+                metrics.retries());
+        return new StoreClient(source, shardQueues, retryPolicy, bufferMemory, metrics);
+    }
+}

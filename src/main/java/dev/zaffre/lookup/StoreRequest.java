@@ -1,0 +1,136 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.source.LookupRequest;
+import dev.zaffre.lookup.source.LookupResult;
+import dev.zaffre.memory.MemoryContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Keys of one or more {@link KeyGroup}s that travel to one shard together. */
+final class StoreRequest {
+    /** Some keys of a group, by their index in it. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Part(KeyGroup group, int[] keyIndexes) {}
+
+    private final StoreClient client;
+    private final RowCache cache;
+    private final int shardIndex;
+    private final List<Part> parts;
+    private final boolean isInteractive;
+    private final int keyCount;
+    /** Of an attempt and its duplicate, only one delivers rows. */
+    private final AtomicBoolean isAnswered = new AtomicBoolean();
+
+    StoreRequest(StoreClient client, RowCache cache, int shardIndex, List<Part> parts) {
+        this.client = client;
+        this.cache = cache;
+        this.shardIndex = shardIndex;
+        this.parts = parts;
+        this.isInteractive = parts.stream().anyMatch(part -> part.group().isInteractive());
+        this.keyCount =
+                parts.stream().mapToInt(part -> part.keyIndexes().length).sum();
+    }
+
+    boolean isInteractive() {
+        return isInteractive;
+    }
+
+    long estimateResponseBytes() {
+        return keyCount * cache.estimateRowBytes();
+    }
+
+    void submit() {
+        client.shardQueues().get(shardIndex).submitRequest(this);
+    }
+
+    /** Returns a future that completes when each key is resolved, or its group has failed or has no waiter left. */
+    CompletableFuture<?> execute(long startNanos) {
+        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        execute(startNanos, completion);
+        return completion;
+    }
+
+    private void execute(long startNanos, CompletableFuture<Boolean> completion) {
+        var _ = RetryingCall.start(client.retryPolicy(), startNanos, this::sendAttempt)
+                .whenComplete((unprocessedParts, failure) -> {
+                    if (failure != null) {
+                        parts.forEach(part -> part.group().fail(failure));
+                        completion.complete(false);
+                    } else if (unprocessedParts.isEmpty()) {
+                        completion.complete(true);
+                    } else {
+                        new StoreRequest(client, cache, shardIndex, unprocessedParts)
+                                .execute(System.nanoTime(), completion);
+                    }
+                });
+    }
+
+    /** Returns the keys that the store left unprocessed. */
+    private CompletableFuture<List<Part>> sendAttempt(Duration timeout) {
+        MemoryContext memory = client.bufferMemory().createChild();
+        try {
+            VectorBuilder keys = new VectorBuilder(cache.getProjection().keyType(), memory);
+            List<Part> sentParts = new ArrayList<>();
+            for (Part part : parts) {
+                if (part.group().appendKeys(part.keyIndexes(), keys)) {
+                    sentParts.add(part);
+                }
+            }
+            int sentKeyCount = keys.getRowCount();
+            if (sentKeyCount == 0) {
+                memory.close();
+                return CompletableFuture.completedFuture(List.of());
+            }
+            client.metrics().sentRequests().increment();
+            client.metrics().sentKeys().add(sentKeyCount);
+            LookupRequest request = new LookupRequest(cache.getProjection(), shardIndex, isInteractive);
+            return client.source()
+                    .fetchRows(request, new Batch(sentKeyCount, List.of(keys.build())), memory, timeout)
+                    .thenApply(result -> deliverResult(result, sentParts, sentKeyCount))
+                    .whenComplete((_, _) -> memory.close());
+        } catch (RuntimeException e) {
+            memory.close();
+            throw e;
+        }
+    }
+
+    private List<Part> deliverResult(LookupResult result, List<Part> sentParts, int sentKeyCount) {
+        validateResult(result, sentKeyCount);
+        if (!isAnswered.compareAndSet(false, true)) {
+            throw new ZaffreException(ErrorCode.BUSY, "Another attempt has answered the request");
+        }
+        client.shardQueues().get(shardIndex).recordResponse();
+        cache.getFreshness().observeVersion(shardIndex, result.version());
+        List<Part> unprocessedParts = new ArrayList<>();
+        int firstRow = 0;
+        for (Part part : sentParts) {
+            int[] unprocessedIndexes = part.group().storeRows(part.keyIndexes(), result, firstRow);
+            if (unprocessedIndexes.length > 0) {
+                unprocessedParts.add(new Part(part.group(), unprocessedIndexes));
+            }
+            firstRow += part.keyIndexes().length;
+        }
+        return unprocessedParts;
+    }
+
+    private static void validateResult(LookupResult result, int sentKeyCount) {
+        if (result.rows().rowCount() != sentKeyCount) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_CORRUPT,
+                    "The store returned " + result.rows().rowCount() + " rows for " + sentKeyCount + " keys");
+        }
+        for (int row = 0; row < sentKeyCount; row++) {
+            if (result.getStatus(row) == LookupResult.FOUND || result.getStatus(row) == LookupResult.ABSENT) {
+                return;
+            }
+        }
+        throw new ZaffreException(ErrorCode.BUSY, "The store processed none of " + sentKeyCount + " keys");
+    }
+}

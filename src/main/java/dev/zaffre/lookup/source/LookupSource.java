@@ -1,0 +1,37 @@
+package dev.zaffre.lookup.source;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.TableSchema;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A remote key-value store, whose keys are assigned to shards by {@code PartitionedKeys.getShardIndex}. Each method
+ * makes one attempt and never blocks; its future completes within {@code timeout}. The caller retries a failure whose
+ * error code is retryable. Thread-safe.
+ */
+public interface LookupSource {
+    /** The version of a table whose changes the store cannot report. Queries then share no cached rows by default. */
+    String UNKNOWN_VERSION = "";
+
+    int getShardCount();
+
+    /** Returns the most keys that one {@link #fetchRows} accepts. */
+    int getMaxKeyCount();
+
+    /** Returns the lookup tables, with the row count and the data version of one shard. */
+    CompletableFuture<List<TableSchema>> describeTables(int shardIndex, Duration timeout);
+
+    /** Returns the data version of one shard of a table. It changes whenever a row does, and never repeats. */
+    CompletableFuture<String> fetchVersion(String tableName, int shardIndex, Duration timeout);
+
+    /**
+     * Looks up the keys, none of them NULL, in the only column of {@code keys}, which is valid during this call alone.
+     *
+     * @param memory for the result; the caller closes it once it has read the result, or the future has failed
+     */
+    CompletableFuture<LookupResult> fetchRows(
+            LookupRequest request, Batch keys, MemoryContext memory, Duration timeout);
+}

@@ -1,0 +1,99 @@
+package dev.zaffre.lookup.source;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchDecoder;
+import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.source.SimulatorProtocol.GetRows;
+import dev.zaffre.lookup.source.SimulatorProtocol.GetVersion;
+import dev.zaffre.lookup.source.SimulatorProtocol.Shard;
+import dev.zaffre.lookup.source.SimulatorProtocol.Tables;
+import dev.zaffre.lookup.source.SimulatorProtocol.Version;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Priority;
+import dev.zaffre.transport.Response;
+import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportException;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The client of the lookup simulator, which has one endpoint for each shard. */
+public final class SimulatorSource implements LookupSource {
+    private final Transport transport;
+    private final List<NodeAddress> endpoints;
+
+    public SimulatorSource(Transport transport, List<NodeAddress> endpoints) {
+        this.transport = transport;
+        this.endpoints = List.copyOf(endpoints);
+    }
+
+    @Override
+    public int getShardCount() {
+        return endpoints.size();
+    }
+
+    @Override
+    public int getMaxKeyCount() {
+        return SimulatorProtocol.MAX_KEY_COUNT;
+    }
+
+    @Override
+    public CompletableFuture<List<TableSchema>> describeTables(int shardIndex, Duration timeout) {
+        Shard shard = new Shard(shardIndex, endpoints.size());
+        return callShard(shardIndex, connection -> connection.call(SimulatorProtocol.DESCRIBE, shard, timeout))
+                .thenApply(Tables::tables);
+    }
+
+    @Override
+    public CompletableFuture<String> fetchVersion(String tableName, int shardIndex, Duration timeout) {
+        GetVersion header = new GetVersion(new Shard(shardIndex, endpoints.size()), tableName);
+        return callShard(shardIndex, connection -> connection.call(SimulatorProtocol.GET_VERSION, header, timeout))
+                .thenApply(Version::version);
+    }
+
+    @Override
+    public CompletableFuture<LookupResult> fetchRows(
+            LookupRequest request, Batch keys, MemoryContext memory, Duration timeout) {
+        GetRows header = new GetRows(new Shard(request.shardIndex(), endpoints.size()), request.projection());
+        ByteBuf payload = SimulatorProtocol.encodeFrame(new BatchEncoder(memory), keys);
+        Priority priority = request.interactive() ? Priority.INTERACTIVE : Priority.BULK;
+        return callShard(
+                        request.shardIndex(),
+                        connection -> connection.call(SimulatorProtocol.GET_ROWS, header, payload, priority, timeout))
+                .thenApply(response -> decodeResult(response, request.projection(), memory));
+    }
+
+    /** Replaces the connection after a timeout, because a connection to a host that lost power never closes. */
+    private <T> CompletableFuture<T> callShard(int shardIndex, Function<Connection, CompletableFuture<T>> call) {
+        Connection connection = transport.connect(endpoints.get(shardIndex));
+        return call.apply(connection).whenComplete((_, failure) -> {
+            if (failure != null && ZaffreException.from(failure) instanceof TransportException e && e.isTimeout()) {
+                connection.close("a request timed out");
+            }
+        });
+    }
+
+    private static LookupResult decodeResult(Response<Version> response, Projection projection, MemoryContext memory) {
+        ByteBuf payload = response.payload();
+        Buffer frame;
+        try {
+            frame = memory.allocate(payload.readableBytes());
+            payload.readBytes(frame.asByteBuffer());
+        } finally {
+            payload.release();
+        }
+        BatchDecoder.verifyChecksum(frame);
+        List<Type> types = new ArrayList<>(projection.getColumnTypes());
+        types.add(Type.INTEGER);
+        return new LookupResult(response.header().version(), new BatchDecoder(types, memory).decode(frame));
+    }
+}

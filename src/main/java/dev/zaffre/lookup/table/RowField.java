@@ -1,0 +1,140 @@
+package dev.zaffre.lookup.table;
+
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of packed rows, with the kernels that convert it from and to a vector. A string is an int: a dictionary
+ * code, or the complement of its offset in the rows' {@link StringHeap}. A NULL value is zero.
+ *
+ * @param presenceBit the bit of the row that is set unless the value is NULL
+ * @param offset the first byte of the value in the row
+ * @param interner present for a string column
+ */
+record RowField(
+        Type type, int presenceBit, int offset, @Nullable StringInterner interner) {
+    static int getWidth(Type type) {
+        return switch (type.kind()) {
+            case BOOLEAN, TINYINT, SMALLINT, INTEGER, DATE, VARCHAR, VARBINARY -> Integer.BYTES;
+            case BIGINT, REAL, DOUBLE, DECIMAL, TIMESTAMP ->
+                Long.BYTES * type.getLayout().getWordCount();
+        };
+    }
+
+    /** Writes {@code source[i]} to the row {@code targetRows[i]}, where this field is still zero. */
+    void encodeValues(Vector source, int[] targetRows, int count, RowBlock target) {
+        if (interner != null) {
+            encodeStrings(interner, source, targetRows, count, target);
+        } else {
+            encodeNumbers(source, targetRows, count, target);
+        }
+    }
+
+    /** Returns this column of every row. Strings point into the dictionary or into {@code source}. */
+    Vector decodeValues(RowBlock source, ScratchVector output) {
+        int count = source.getRowCount();
+        int stride = source.getRowSize();
+        long firstRow = source.getRowAddress(0);
+        Buffer values = output.prepareValues(count);
+        Buffer nullFlags = output.prepareNulls(count);
+        boolean hasNulls = decodeNulls(firstRow + presenceBit / 8, presenceBit % 8, stride, count, nullFlags.address());
+        Buffer nulls = hasNulls ? nullFlags : null;
+        int width = getWidth(type);
+        if (width > Integer.BYTES) {
+            for (int wordOffset = 0; wordOffset < width; wordOffset += Long.BYTES) {
+                decodeWords(firstRow + offset + wordOffset, stride, count, values.address() + wordOffset, width);
+            }
+            return new Vector(type, values, nulls, null);
+        }
+        boolean hasNegatives = decodeInts(firstRow + offset, stride, count, values.address());
+        if (interner != null && hasNegatives) {
+            locateStrings(interner.getDictionary(), source.getHeap(), count, values);
+            return new Vector(type, values, nulls, null);
+        }
+        return new Vector(type, values, nulls, interner == null ? null : interner.getDictionary());
+    }
+
+    private void encodeNumbers(Vector source, int[] targetRows, int count, RowBlock target) {
+        int width = getWidth(type);
+        for (int index = 0; index < count; index++) {
+            if (source.isNull(index)) {
+                continue;
+            }
+            long row = target.getRowAddress(targetRows[index]);
+            setBits(row + presenceBit / 8, 1 << (presenceBit % 8));
+            if (width == Integer.BYTES) {
+                NativeMemory.setInt(row + offset, (int) source.getLong(index));
+            } else if (width == Long.BYTES) {
+                NativeMemory.setLong(row + offset, source.getLong(index));
+            } else {
+                NativeMemory.setLong(row + offset, source.getLow(index));
+                NativeMemory.setLong(row + offset + Long.BYTES, source.getHigh(index));
+            }
+        }
+    }
+
+    private void encodeStrings(StringInterner strings, Vector source, int[] targetRows, int count, RowBlock target) {
+        for (int index = 0; index < count; index++) {
+            if (source.isNull(index)) {
+                continue;
+            }
+            long row = target.getRowAddress(targetRows[index]);
+            long address = source.getStringAddress(index);
+            int length = source.getStringLength(index);
+            int reference = strings.internString(address, length);
+            if (reference == Dictionary.FULL) {
+                reference = ~target.getHeap().addString(address, length);
+                setBits(row, RowHeader.HAS_HEAP_STRINGS);
+            }
+            setBits(row + presenceBit / 8, 1 << (presenceBit % 8));
+            NativeMemory.setInt(row + offset, reference);
+        }
+    }
+
+    private static void setBits(long address, int bits) {
+        NativeMemory.setByte(address, (byte) (NativeMemory.getByte(address) | bits));
+    }
+
+    /** Returns whether any row is NULL. */
+    private static boolean decodeNulls(long source, int shift, int stride, int count, long target) {
+        int anyNull = 0;
+        for (int row = 0; row < count; row++) {
+            int isNull = (~NativeMemory.getByte(source + (long) stride * row) >> shift) & 1;
+            NativeMemory.setByte(target + row, (byte) isNull);
+            anyNull |= isNull;
+        }
+        return anyNull != 0;
+    }
+
+    /** Returns whether any value is negative. */
+    private static boolean decodeInts(long source, int stride, int count, long target) {
+        int allBits = 0;
+        for (int row = 0; row < count; row++) {
+            int value = NativeMemory.getInt(source + (long) stride * row);
+            NativeMemory.setLong(target + 8L * row, value);
+            allBits |= value;
+        }
+        return allBits < 0;
+    }
+
+    private static void decodeWords(long source, int stride, int count, long target, int targetStride) {
+        for (int row = 0; row < count; row++) {
+            NativeMemory.setLong(
+                    target + (long) targetStride * row, NativeMemory.getLong(source + (long) stride * row));
+        }
+    }
+
+    /** Expands string references to (address, length) pairs in the same buffer. */
+    private static void locateStrings(Dictionary dictionary, StringHeap heap, int count, Buffer values) {
+        for (int row = count - 1; row >= 0; row--) {
+            int reference = (int) values.getLong(row);
+            values.setLong(2L * row, reference < 0 ? heap.getAddress(~reference) : dictionary.getAddress(reference));
+            values.setLong(2L * row + 1, reference < 0 ? heap.getLength(~reference) : dictionary.getLength(reference));
+        }
+    }
+}

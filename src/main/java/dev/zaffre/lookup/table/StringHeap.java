@@ -1,0 +1,66 @@
+package dev.zaffre.lookup.table;
+
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
+
+/** Length-prefixed strings, each identified by a 31-bit offset. Adding a string may move all of them. */
+public final class StringHeap {
+    private final MemoryContext memory;
+    private Buffer buffer = Buffer.EMPTY;
+    private int byteCount;
+
+    StringHeap(MemoryContext memory) {
+        this.memory = memory;
+    }
+
+    public int getByteCount() {
+        return byteCount;
+    }
+
+    long getCapacity() {
+        return buffer.size();
+    }
+
+    /** Copies a string and returns its offset. */
+    int addString(long address, int length) {
+        int offset = byteCount;
+        long endOffset = (long) offset + Integer.BYTES + length;
+        if (endOffset > Integer.MAX_VALUE) {
+            throw new ZaffreException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                    "A block of lookup rows needs " + Units.formatSize(endOffset) + " for strings; the limit is 2GB");
+        }
+        buffer = memory.grow(buffer, endOffset);
+        NativeMemory.setInt(buffer.address() + offset, length);
+        Strings.copy(address, getAddress(offset), length);
+        byteCount = (int) endOffset;
+        return offset;
+    }
+
+    int copyString(StringHeap source, int sourceOffset) {
+        return addString(source.getAddress(sourceOffset), source.getLength(sourceOffset));
+    }
+
+    long getAddress(int offset) {
+        return buffer.address() + offset + Integer.BYTES;
+    }
+
+    int getLength(int offset) {
+        return NativeMemory.getInt(buffer.address() + offset);
+    }
+
+    void reset() {
+        byteCount = 0;
+    }
+
+    void free() {
+        memory.free(buffer);
+        buffer = Buffer.EMPTY;
+        byteCount = 0;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.zaffre.simulator;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchDecoder;
+import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.source.LookupResult;
+import dev.zaffre.lookup.source.SimulatorProtocol;
+import dev.zaffre.lookup.table.PartitionedKeys;
+import dev.zaffre.lookup.table.RowBlock;
+import dev.zaffre.lookup.table.RowHeader;
+import dev.zaffre.lookup.table.RowTable;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers lookups in one table, with the scratch memory of one thread. */
+final class RowReader {
+    /** Once a response has this many string bytes, its remaining keys are left unprocessed. */
+    private static final int MAX_STRING_BYTES = 4 << 20;
+
+    private final ServedTable table;
+    private final BatchDecoder keyDecoder;
+    private final BatchEncoder encoder;
+    private final PartitionedKeys partitionedKeys = new PartitionedKeys();
+    private final RowBlock rows;
+    private final List<ScratchVector> columns;
+    private final Buffer statuses;
+
+    RowReader(ServedTable table, MemoryContext memory) {
+        this.table = table;
+        keyDecoder = new BatchDecoder(List.of(table.keyType()), memory);
+        encoder = new BatchEncoder(memory);
+        rows = new RowBlock(table.format(), memory);
+        columns = table.columns().stream()
+                .map(column -> new ScratchVector(column.type(), memory))
+                .toList();
+        statuses = memory.allocate((long) Long.BYTES * SimulatorProtocol.MAX_KEY_COUNT);
+    }
+
+    /** Reads the rows of at most {@code maxKeyCount} of the keys in {@code keyFrame}, and returns how many it read. */
+    int readRows(Buffer keyFrame, int maxKeyCount) {
+        Batch batch = keyDecoder.decode(keyFrame);
+        Vector keys = batch.getColumn(0);
+        if (keys.nulls() != null) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST, "A lookup in " + table.schema().name() + " has a NULL key");
+        }
+        rows.reset(table.format(), batch.rowCount());
+        for (int row = 0; row < batch.rowCount(); row++) {
+            statuses.setLong(row, LookupResult.UNPROCESSED);
+        }
+        partitionedKeys.loadKeys(keys, maxKeyCount);
+        partitionedKeys.visitPartitions((partitionIndex, start, end) -> {
+            table.partitions().get(partitionIndex).prefetchSlots(partitionedKeys, start, end);
+            return 0;
+        });
+        return partitionedKeys.visitPartitions((partitionIndex, start, end) ->
+                readPartition(table.partitions().get(partitionIndex), keys, start, end));
+    }
+
+    /** Returns the frame of the last {@link #readRows}. */
+    ByteBuf encodeResponse(int[] columnIndexes) {
+        List<Vector> vectors = new ArrayList<>();
+        for (int columnIndex : columnIndexes) {
+            vectors.add(rows.decodeColumn(columnIndex, columns.get(columnIndex)));
+        }
+        vectors.add(new Vector(Type.INTEGER, statuses, null, null));
+        return SimulatorProtocol.encodeFrame(encoder, new Batch(rows.getRowCount(), vectors));
+    }
+
+    private int readPartition(RowTable partition, Vector keys, int start, int end) {
+        int position = start;
+        for (; position < end && rows.getHeap().getByteCount() < MAX_STRING_BYTES; position++) {
+            int row = partitionedKeys.getRow(position);
+            long slot = partition.findSlot(partitionedKeys.getHash(position), keys, row);
+            boolean isFound = RowTable.getHeader(slot) != RowHeader.EMPTY;
+            if (isFound) {
+                partition.readRow(slot, rows, row);
+            }
+            statuses.setLong(row, isFound ? LookupResult.FOUND : LookupResult.ABSENT);
+        }
+        return position - start;
+    }
+}

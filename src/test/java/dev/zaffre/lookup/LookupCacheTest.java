@@ -1,0 +1,152 @@
+package dev.zaffre.lookup;
+
+import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
+import static dev.zaffre.lookup.LookupFixture.createKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.lookup.LookupFixture.Query;
+import dev.zaffre.lookup.source.LookupResult;
+import dev.zaffre.lookup.source.LookupSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LookupCacheTest {
+    private static final List<Long> KEYS = createKeys(0, 10);
+
+    private final FakeStore store = new FakeStore(1, 1000);
+
+    @Test
+    void sharesFoundAndAbsentRowsAfterOneVersionCheck() throws Exception {
+        store.isPresent = key -> key.equals(1L);
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            for (int run = 0; run < 2; run++) {
+                assertThat(fixture.runJoin(createKeys(0, 2)))
+                        .containsExactly(Arrays.asList(0L, null), List.of(1L, "v1:1"));
+            }
+            assertThat(store.listRequestedKeys()).hasSize(2);
+            assertThat(store.versionCheckCount).hasValue(1);
+        }
+    }
+
+    @Test
+    void requestsMissesButEmitsNothingWhileTheVersionIsUnconfirmed() throws Exception {
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            fixture.runJoin(KEYS);
+            store.versionGate = new CompletableFuture<>();
+            try (Query query = fixture.startQuery(16)) {
+                query.addKeys(createKeys(0, 12));
+                query.operator.finishInput();
+                assertThat(query.operator.getOutput()).isNull();
+                store.versionGate.complete(null);
+                assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", createKeys(0, 12)));
+                assertThat(store.listRequestedKeys()).hasSize(12);
+            }
+        }
+    }
+
+    @Test
+    void discardsSpeculativeHitsWhenTheVersionHasChanged() throws Exception {
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            fixture.runJoin(KEYS);
+            store.version = "v2";
+            store.versionGate = new CompletableFuture<>();
+            try (Query query = fixture.startQuery(16)) {
+                query.addKeys(KEYS);
+                store.versionGate.complete(null);
+                assertThat(query.readRows()).isEqualTo(createExpectedRows("v2", KEYS));
+            }
+            assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v2", KEYS));
+            assertThat(store.listRequestedKeys()).hasSize(2 * KEYS.size());
+        }
+    }
+
+    @Test
+    void laterQueryRejectsAResponseThatWasReadBeforeAnUpdate() throws Exception {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of());
+                Query earlier = fixture.startQuery(16)) {
+            earlier.addKeys(KEYS);
+            earlier.operator.finishInput();
+            FakeStore.Request request = store.awaitOpenRequests(1).getFirst();
+            LookupResult delayedResult = request.readRows(KEYS.size());
+            store.version = "v2";
+            store.requestAction = FakeStore.Request::answer;
+            try (Query later = fixture.startQuery(16)) {
+                later.addKeys(KEYS);
+                request.result.complete(delayedResult);
+
+                assertThat(later.readRows()).isEqualTo(createExpectedRows("v2", KEYS));
+                assertThat(earlier.readRows()).isEqualTo(createExpectedRows("v1", KEYS));
+            }
+        }
+    }
+
+    @Test
+    void sharesNothingWithoutVersions() throws Exception {
+        store.version = LookupSource.UNKNOWN_VERSION;
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            fixture.runJoin(KEYS);
+            fixture.runJoin(KEYS);
+            assertThat(store.listRequestedKeys()).hasSize(2 * KEYS.size());
+        }
+    }
+
+    @Test
+    void maxStalenessSkipsTheVersionCheck() throws Exception {
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_staleness", "other:0, Profiles:1h"))) {
+            fixture.runJoin(KEYS);
+            store.version = "v2";
+            assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+            assertThat(store.versionCheckCount).hasValue(0);
+        }
+    }
+
+    @Test
+    void coalescedQuerySurvivesTheCancellationOfTheRequester() throws Exception {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of());
+                Query survivor = fixture.startQuery(16)) {
+            try (Query cancelled = fixture.startQuery(16)) {
+                cancelled.addKeys(KEYS);
+                survivor.addKeys(KEYS);
+            }
+            store.awaitOpenRequests(1).forEach(FakeStore.Request::answer);
+            assertThat(survivor.readRows()).isEqualTo(createExpectedRows("v1", KEYS));
+            assertThat(store.listRequestedKeys()).hasSize(KEYS.size());
+        }
+    }
+
+    @Test
+    void keysOfACancelledQueryAreRequestedAgain() throws Exception {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            try (Query cancelled = fixture.startQuery(16)) {
+                cancelled.addKeys(KEYS);
+                store.awaitOpenRequests(1);
+            }
+            store.listOpenRequests().forEach(FakeStore.Request::answer);
+            store.requestAction = FakeStore.Request::answer;
+            assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+        }
+    }
+
+    @Test
+    void evictionKeepsTheKeysThatAreRead() throws Exception {
+        List<Long> hotKeys = createKeys(0, 2_000);
+        store.valueFunction = (_, _) -> "same";
+        try (LookupFixture fixture = new LookupFixture(store, Map.of(), 0)) {
+            for (long start = 10_000; start < 410_000; start += 20_000) {
+                fixture.runJoin(hotKeys);
+                fixture.runJoin(createKeys(start, start + 20_000));
+            }
+            store.requests.clear();
+            fixture.runJoin(hotKeys);
+            assertThat(store.listRequestedKeys()).isEmpty();
+            fixture.runJoin(createKeys(10_000, 30_000));
+            assertThat(store.listRequestedKeys()).hasSizeGreaterThan(10_000);
+        }
+    }
+}

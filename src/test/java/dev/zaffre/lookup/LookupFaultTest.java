@@ -1,0 +1,190 @@
+package dev.zaffre.lookup;
+
+import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
+import static dev.zaffre.lookup.LookupFixture.createKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.CpuAccounts;
+import dev.zaffre.lookup.FakeStore.Request;
+import dev.zaffre.lookup.LookupFixture.Query;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+class LookupFaultTest {
+    private static final List<Long> KEYS = createKeys(0, 200);
+    private static final ZaffreException BUSY = new ZaffreException(ErrorCode.BUSY, "throttled");
+
+    private final FakeStore store = new FakeStore(1, 10);
+
+    @Test
+    void retriesCompleteWhileTheQueueIsFull() throws Exception {
+        Set<List<Object>> failedRequests = ConcurrentHashMap.newKeySet();
+        store.requestAction = request -> {
+            assertThat(store.listOpenRequests()).hasSizeLessThanOrEqualTo(2);
+            if (failedRequests.add(request.keys)) {
+                request.result.completeExceptionally(BUSY);
+            } else {
+                CompletableFuture.runAsync(request::answer);
+            }
+        };
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_requests", "2"))) {
+            assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+            assertThat(store.listRequestedKeys()).hasSize(2 * KEYS.size());
+        }
+    }
+
+    @Test
+    void waitsForEveryShardWhenEmptyResponsesArriveFirst() throws Exception {
+        FakeStore shardedStore = new FakeStore(4, 1000);
+        shardedStore.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(shardedStore, Map.of());
+                Query query = fixture.startQuery(256)) {
+            query.addKeys(KEYS);
+            List<Request> requests = shardedStore.awaitOpenRequests(4).stream()
+                    .sorted(Comparator.comparingInt(request -> request.header.shardIndex()))
+                    .toList();
+            List<Object> presentKeys = requests.getLast().keys;
+            shardedStore.isPresent = presentKeys::contains;
+            for (Request request : requests) {
+                assertThat(query.operator.getOutput()).isNull();
+                request.answer();
+            }
+            assertThat(query.readRows())
+                    .hasSize(KEYS.size())
+                    .allMatch(row -> (row.get(1) != null) == presentKeys.contains(row.get(0)));
+        }
+    }
+
+    @Test
+    void stopsAcceptingInputAtTheByteLimitWhileTheFirstResponseIsDelayed() throws Exception {
+        int valueLength = 10_000;
+        store.valueFunction = (key, _) -> "x".repeat(valueLength) + key;
+        store.requestAction = request -> {
+            if (!request.keys.contains(0L)) {
+                request.answer();
+            }
+        };
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.task_window", "2MB"));
+                Query query = fixture.startQuery(10)) {
+            int rowCount = 0;
+            for (; query.operator.needsInput(); rowCount += 10) {
+                query.addKeys(createKeys(rowCount, rowCount + 10));
+                assertThat(query.operator.getOutput()).isNull();
+            }
+            assertThat(rowCount * valueLength).isBetween(500 << 10, 2 << 20);
+            store.listOpenRequests().forEach(Request::answer);
+            assertThat(query.readRows()).hasSize(rowCount);
+            assertThat(query.operator.needsInput()).isTrue();
+        }
+    }
+
+    @Test
+    void boundsTheBytesInFlight() throws Exception {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_bytes", "500B"));
+                Query query = fixture.startQuery(256)) {
+            query.addKeys(KEYS);
+            assertThat(store.listOpenRequests()).hasSize(3);
+        }
+    }
+
+    @Test
+    void shortQueryGoesAheadOfQueuedBulkRequests() throws Exception {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_requests", "4"));
+                Query bulk = fixture.startQuery(256);
+                Query dashboard = fixture.startQuery(16)) {
+            CpuAccounts.addCpuTime(bulk.harness.getFragment().cpuAccount(), Duration.ofSeconds(5));
+            bulk.addKeys(KEYS);
+            assertThat(store.listOpenRequests()).hasSize(3);
+
+            store.requestAction = Request::answer;
+            dashboard.addKeys(createKeys(190, 200));
+            assertThat(dashboard.readRows()).isEqualTo(createExpectedRows("v1", createKeys(190, 200)));
+            assertThat(store.listOpenRequests()).hasSize(3);
+        }
+    }
+
+    @Test
+    void unprocessedKeysAreRequestedAgain() throws Exception {
+        store.requestAction = request -> request.result.complete(request.readRows(store.requests.size() % 4));
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_requests", "1"))) {
+            assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+        }
+    }
+
+    @Test
+    void keysThatStayUnprocessedFailTheQueryAndAreNotCachedAsAbsent() throws Exception {
+        store.requestAction = request -> request.result.complete(request.readRows(request.keys.size() - 1));
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "500ms"))) {
+            assertLookupFails(() -> fixture.runJoin(createKeys(0, 10)), "processed none");
+            store.requestAction = Request::answer;
+            assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+        }
+    }
+
+    @Test
+    void deadStoreFailsQueuedRequestsWithoutATimeoutEach() throws Exception {
+        store.requestAction = request -> request.result.completeExceptionally(BUSY);
+        Map<String, String> settings = Map.of("lookup.timeout", "300ms", "lookup.max_in_flight_requests", "1");
+        try (LookupFixture fixture = new LookupFixture(store, settings);
+                Query first = fixture.startQuery(10_000);
+                Query last = fixture.startQuery(16)) {
+            for (long start = 0; start < 2_000; start += 10) {
+                first.addKeys(createKeys(start, start + 10), (int) start);
+            }
+            last.addKeys(createKeys(-10, 0));
+            assertLookupFails(last::readRows, "lookup.timeout");
+        }
+    }
+
+    @Test
+    void failedVersionCheckFailsTheQueryInsteadOfServingTheCache() throws Exception {
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "500ms"))) {
+            fixture.runJoin(KEYS);
+            store.versionGate = CompletableFuture.failedFuture(BUSY);
+            assertLookupFails(() -> fixture.runJoin(KEYS), "throttled");
+        }
+    }
+
+    @Test
+    void permanentErrorIsNotRetried() throws Exception {
+        store.requestAction = request ->
+                request.result.completeExceptionally(new ZaffreException(ErrorCode.INVALID_REQUEST, "no such column"));
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            assertLookupFails(() -> fixture.runJoin(List.of(1L)), "no such column");
+            assertThat(store.requests).hasSize(1);
+        }
+    }
+
+    @Test
+    void slowRequestIsDuplicatedAndItsLateAnswersCountOnce() throws Exception {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.hedge_delay", "20ms"));
+                Query query = fixture.startQuery(32)) {
+            query.addKeys(createKeys(0, 20));
+            List<Request> requests = store.awaitOpenRequests(4);
+            requests.stream().filter(request -> request.keys.contains(0L)).forEach(Request::answer);
+            assertThat(query.operator.getOutput()).isNull();
+            store.listOpenRequests().getFirst().answer();
+            assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", createKeys(0, 20)));
+        }
+    }
+
+    private static void assertLookupFails(ThrowingCallable query, String cause) {
+        assertThatThrownBy(query)
+                .hasMessageContaining(cause)
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.LOOKUP_FAILED));
+    }
+}

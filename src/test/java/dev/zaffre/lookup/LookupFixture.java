@@ -1,0 +1,151 @@
+package dev.zaffre.lookup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.JoinType;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.testing.OperatorHarness;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A worker's lookup service on a {@link FakeStore}. Closing it checks that the cache is freed. */
+final class LookupFixture implements AutoCloseable {
+    static final List<Column> NAME_COLUMN = List.of(new Column("name", Type.VARCHAR));
+
+    final MemoryPool cachePool;
+    final LookupService service;
+    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+
+    LookupFixture(FakeStore store, Map<String, String> settings) {
+        this(store, settings, 64 << 20);
+    }
+
+    LookupFixture(FakeStore store, Map<String, String> settings, long cacheLimit) {
+        cachePool = new MemoryPool("worker.cache_limit", cacheLimit);
+        service = new LookupService(store, scheduler, new Configuration(settings), new Metrics(), cachePool);
+    }
+
+    /** Returns a join of one key column that emits the key and every lookup column. */
+    static PlanNode.LookupJoin createJoin(JoinType joinType, Type keyType, List<Column> columns) {
+        PlanNode input = new PlanNode.Values(List.of(keyType), List.of());
+        List<Integer> lookupOutputs = IntStream.range(0, columns.size()).boxed().toList();
+        return new PlanNode.LookupJoin(input, joinType, "profiles", 0, columns, null, List.of(0), lookupOutputs);
+    }
+
+    static List<Long> createKeys(long start, long end) {
+        return LongStream.range(start, end).boxed().toList();
+    }
+
+    /** Returns the rows of a left join with the default values of {@link FakeStore}. */
+    static List<List<Object>> createExpectedRows(String version, List<Long> keys) {
+        return keys.stream()
+                .map(key -> Arrays.<Object>asList(key, key == null ? null : version + ":" + key))
+                .toList();
+    }
+
+    /** Runs a new query. */
+    List<List<Object>> runJoin(PlanNode.LookupJoin join, List<?> keys, int batchSize) {
+        try (OperatorHarness harness = new OperatorHarness(batchSize)) {
+            OperatorFactory factory = service.createJoinFactory(join, harness.getFragment());
+            try {
+                return harness.run(OperatorHarness.createSource(join.input().getOutputTypes(), toRows(keys)), factory);
+            } finally {
+                factory.close();
+            }
+        }
+    }
+
+    /** Runs a new query that left-joins BIGINT keys with {@link #NAME_COLUMN}. */
+    List<List<Object>> runJoin(List<Long> keys) {
+        return runJoin(createJoin(JoinType.LEFT, Type.BIGINT, NAME_COLUMN), keys, 1024);
+    }
+
+    /** Starts the same query, whose only task the test drives. */
+    Query startQuery(int batchSize) {
+        return new Query(new OperatorHarness(batchSize));
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+        scheduler.shutdownNow();
+        assertThat(scheduler.awaitTermination(30, TimeUnit.SECONDS)).isTrue();
+        service.close();
+        assertThat(cachePool.getUsedBytes()).isZero();
+        cachePool.trim();
+    }
+
+    private static List<List<Object>> toRows(List<?> keys) {
+        return keys.stream().map(key -> Arrays.asList(new Object[] {key})).toList();
+    }
+
+    final class Query implements AutoCloseable {
+        final OperatorHarness harness;
+        final Operator operator;
+        private final OperatorFactory factory;
+
+        Query(OperatorHarness harness) {
+            this.harness = harness;
+            factory = service.createJoinFactory(
+                    createJoin(JoinType.LEFT, Type.BIGINT, NAME_COLUMN), harness.getFragment());
+            operator = factory.createOperator(new OperatorContext(harness.getFragment()));
+        }
+
+        void addKeys(List<Long> keys) {
+            addKeys(keys, Batch.NO_SOURCE);
+        }
+
+        void addKeys(List<Long> keys, int sourceId) {
+            assertThat(operator.needsInput()).isTrue();
+            Batch batch = harness.createBatch(List.of(Type.BIGINT), toRows(keys));
+            operator.addInput(new Batch(batch.rowCount(), batch.columns(), sourceId));
+        }
+
+        /** Returns the output for all input so far. */
+        List<List<Object>> readRows() {
+            List<List<Object>> rows = new ArrayList<>();
+            for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    rows.add(JavaValues.getRow(batch, row));
+                }
+            }
+            return rows;
+        }
+
+        /** Waits for the next output batch; returns null if the operator holds no more rows. */
+        Batch readBatch() {
+            while (true) {
+                Batch batch = operator.getOutput();
+                CompletableFuture<?> blocker = batch == null ? operator.getBlocker() : null;
+                if (blocker == null) {
+                    return batch;
+                }
+                blocker.handle((_, _) -> true).orTimeout(30, TimeUnit.SECONDS).join();
+            }
+        }
+
+        @Override
+        public void close() {
+            operator.close();
+            harness.close();
+            factory.close();
+        }
+    }
+}
