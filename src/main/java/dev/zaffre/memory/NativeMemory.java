@@ -66,6 +66,11 @@ public final class NativeMemory {
         MemorySegment.copy(source, sourceOffset, ALL, JAVA_BYTE, targetAddress, byteCount);
     }
 
+    /** Asks the kernel to back a page-aligned range, such as a mapped file, with huge pages. */
+    public static void adviseHugePages(long address, long byteCount) {
+        SystemAllocator.adviseHugePages(address, byteCount);
+    }
+
     public static byte[] toArray(long address, int byteCount) {
         byte[] bytes = new byte[byteCount];
         MemorySegment.copy(ALL, JAVA_BYTE, address, bytes, 0, byteCount);

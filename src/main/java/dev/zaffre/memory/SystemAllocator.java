@@ -31,9 +31,6 @@ final class SystemAllocator {
         long address;
         try {
             address = (long) ALIGNED_ALLOC.invokeExact(isHuge ? HUGE_PAGE_SIZE : CACHE_LINE_SIZE, size);
-            if (isHuge && address != 0) {
-                MADVISE.invokeExact(address, size & -HUGE_PAGE_SIZE, MADV_HUGEPAGE);
-            }
         } catch (Throwable e) {
             throw new IllegalStateException("aligned_alloc failed", e);
         }
@@ -41,7 +38,18 @@ final class SystemAllocator {
             throw new ZaffreException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED, "The system refused to allocate " + Units.formatSize(size));
         }
+        if (isHuge) {
+            adviseHugePages(address, size);
+        }
         return address;
+    }
+
+    static void adviseHugePages(long address, long size) {
+        try {
+            MADVISE.invokeExact(address, size & -HUGE_PAGE_SIZE, MADV_HUGEPAGE);
+        } catch (Throwable e) {
+            throw new IllegalStateException("madvise failed", e);
+        }
     }
 
     static void free(long address, long size) {

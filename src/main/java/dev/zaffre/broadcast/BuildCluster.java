@@ -1,0 +1,32 @@
+package dev.zaffre.broadcast;
+
+import dev.zaffre.columnar.Hashing;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.transport.Transport;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The coordinator's access to the workers that build and hold images. */
+record BuildCluster(Transport transport, PlanRunner runner, Supplier<List<LiveWorker>> liveWorkers) {
+    private static final int MAX_BUILDER_COUNT = 3;
+
+    /** Returns the same worker on every coordinator, by rendezvous hashing. */
+    LiveWorker chooseBuilder(String imageId, Collection<LiveWorker> failedBuilders) {
+        // A build also fails when it loses another worker, so a failed builder is avoided and not excluded.
+        return liveWorkers.get().stream()
+                .max(Comparator.<LiveWorker, Boolean>comparing(worker -> !failedBuilders.contains(worker))
+                        .thenComparingLong(worker ->
+                                Hashing.combine(imageId.hashCode(), worker.id().hashCode())))
+                .orElseThrow(
+                        () -> new ZaffreException(ErrorCode.WORKER_LOST, "No live worker can build a broadcast image"));
+    }
+
+    /** Returns whether to try another builder after {@code failure} of the last of {@code failedBuilders}. */
+    static boolean shouldRetry(Throwable failure, Collection<LiveWorker> failedBuilders) {
+        return ZaffreException.from(failure).getCode() == ErrorCode.WORKER_LOST
+                && failedBuilders.size() < MAX_BUILDER_COUNT;
+    }
+}

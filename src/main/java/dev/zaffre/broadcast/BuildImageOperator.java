@@ -1,0 +1,188 @@
+package dev.zaffre.broadcast;
+
+import dev.zaffre.broadcast.cache.SectionId;
+import dev.zaffre.broadcast.image.KeyIndex;
+import dev.zaffre.broadcast.image.StagedTable;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.plan.PlanNode.BuildImage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link BuildImage}: it stages its input, on disk if that is large, and then has the sections written. */
+final class BuildImageOperator implements Operator {
+    private static final long FLUSH_SIZE = 4 << 20;
+    /** A subquery's image up to this size travels inside its descriptor. */
+    private static final long MAX_INLINE_SIZE = 48 << 10;
+
+    private static final int INDEX_BYTES_PER_ROW = 13;
+
+    private enum State {
+        /** Waiting for another build of the same sections. Next: STAGING, or BUILDING if that built them all. */
+        CLAIMING,
+        /** Next: BUILDING. */
+        STAGING,
+        /** Next: FINISHED. */
+        BUILDING,
+        FINISHED
+    }
+
+    private final BuildImage node;
+    private final BuildRequest request;
+    private final ImageBuilder builder;
+    private final OperatorContext context;
+    private final long maxSize;
+    private final StagedTable table;
+    private State state = State.CLAIMING;
+    private CompletableFuture<?> blocker = CompletableFuture.completedFuture(null);
+    private CompletableFuture<List<SectionDescriptor>> sections = new CompletableFuture<>();
+
+    BuildImageOperator(BuildImage node, ImageBuilder builder, long maxSize, OperatorContext context) {
+        this.node = node;
+        this.builder = builder;
+        this.maxSize = maxSize;
+        this.context = context;
+        request = BuildRequest.parseJson(node.request(), BuildRequest.class);
+        table = new StagedTable(node.input().getOutputTypes(), context.getMemory(), builder.getDirectory());
+    }
+
+    @Override
+    public boolean needsInput() {
+        return state == State.STAGING && blocker.state() == CompletableFuture.State.SUCCESS;
+    }
+
+    @Override
+    public void addInput(Batch batch) {
+        if (request.shared() && batch.sourceId() == Batch.NO_SOURCE) {
+            throw new IllegalArgumentException("A batch without a sourceId has no position in the table order");
+        }
+        if (batch.rowCount() > KeyIndex.MAX_ROW_COUNT - table.getRowCount()) {
+            throw createTooLargeException(KeyIndex.MAX_ROW_COUNT + " rows");
+        }
+        table.append(batch);
+        checkSize(BroadcastSettings.MAX_SIZE.key(), maxSize);
+        if (!request.shared()) {
+            checkSize("worker.memory_limit", context.getMemory().getPool().getLimit());
+        }
+        // The buffers may be twice their content, and must leave room for the rest of the task.
+        if (table.getBufferedSize()
+                >= Math.clamp(context.getMemory().getPool().getLimit() / 16, 2 * MAX_INLINE_SIZE, FLUSH_SIZE)) {
+            blocker = context.runIo(() -> {
+                table.flush();
+                return true;
+            });
+        }
+    }
+
+    @Override
+    public void finishInput() {
+        if (!request.shared() && estimateSize() <= MAX_INLINE_SIZE) {
+            sealTable();
+            startBuilding(CompletableFuture.completedFuture(builder.buildInline(request, table, context.getMemory())));
+        } else {
+            startBuilding(context.runIo(() -> {
+                sealTable();
+                try (table) {
+                    return builder.buildFiles(
+                            request, table, context.getMemory().getPool());
+                }
+            }));
+        }
+    }
+
+    @Override
+    public @Nullable Batch getOutput() {
+        if (!blocker.isDone()) {
+            return null;
+        }
+        if (blocker.isCompletedExceptionally()) {
+            throw ZaffreException.from(blocker.exceptionNow());
+        }
+        if (state == State.CLAIMING) {
+            claimSections();
+        }
+        return state == State.BUILDING ? emitResult() : null;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return state == State.FINISHED;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlocker() {
+        return blocker.isDone() ? null : blocker;
+    }
+
+    @Override
+    public void close() {
+        if (state != State.CLAIMING) {
+            builder.endBuild(request);
+        }
+        try {
+            table.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void claimSections() {
+        CompletableFuture<?> otherBuild = builder.tryBeginBuild(request);
+        if (otherBuild != null) {
+            blocker = otherBuild;
+            return;
+        }
+        state = State.STAGING;
+        Map<String, SectionId> existingSections = builder.findExistingSections(request);
+        if (existingSections.keySet().containsAll(request.listSectionNames())) {
+            startBuilding(CompletableFuture.completedFuture(builder.describeSections(request, existingSections)));
+        }
+    }
+
+    private void startBuilding(CompletableFuture<List<SectionDescriptor>> result) {
+        state = State.BUILDING;
+        sections = result;
+        blocker = result;
+    }
+
+    private Batch emitResult() {
+        state = State.FINISHED;
+        BatchBuilder output = new BatchBuilder(node.getOutputTypes(), context.getMemory());
+        output.appendJavaRow(List.of(BuildRequest.formatJson(new BuildRequest.Result(sections.resultNow()))));
+        return output.build(Batch.NO_SOURCE);
+    }
+
+    private void sealTable() {
+        try {
+            table.seal();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private long estimateSize() {
+        return table.getSize() + (long) INDEX_BYTES_PER_ROW * table.getRowCount();
+    }
+
+    private void checkSize(String settingName, long limit) {
+        if (estimateSize() > limit) {
+            throw createTooLargeException(settingName + " (" + Units.formatSize(limit) + ")");
+        }
+    }
+
+    private ZaffreException createTooLargeException(String limit) {
+        return new ZaffreException(
+                ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                "The build side of a join is too large to broadcast: image %s exceeds %s after %d rows"
+                        .formatted(request.imageId(), limit, table.getRowCount()));
+    }
+}

@@ -1,0 +1,53 @@
+package dev.zaffre.broadcast;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.zaffre.broadcast.cache.SectionId;
+import dev.zaffre.broadcast.cache.SectionId.IndexSummary;
+import dev.zaffre.common.Json;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sections that a BuildImage node builds.
+ *
+ * @param columnSectionNames the sections to build from the leading input columns
+ * @param keys the input columns of the key; unused if {@code existingIndex} is present
+ * @param existingIndex the index that the columns are added to; absent if it is to be built too
+ */
+record BuildRequest(
+        String imageId,
+        boolean shared,
+        List<String> columnSectionNames,
+        List<Integer> keys,
+        @Nullable IndexSummary existingIndex) {
+
+    /** The row that a BuildImage node emits. {@code sections} are in the order of {@link #listSectionNames}. */
+    record Result(List<SectionDescriptor> sections) {}
+
+    /** Returns the columns, followed by the index if it is requested. */
+    List<String> listSectionNames() {
+        List<String> names = new ArrayList<>(columnSectionNames);
+        if (existingIndex == null) {
+            names.add(SectionId.INDEX_NAME);
+        }
+        return names;
+    }
+
+    static String formatJson(Object value) {
+        try {
+            return Json.TEXT.writeValueAsString(value);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static <T> T parseJson(String text, Class<T> valueClass) {
+        try {
+            return Json.TEXT.readValue(text, valueClass);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

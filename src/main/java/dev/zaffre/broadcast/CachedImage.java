@@ -1,0 +1,80 @@
+package dev.zaffre.broadcast;
+
+import dev.zaffre.broadcast.cache.SectionCache;
+import dev.zaffre.broadcast.image.ColumnSection;
+import dev.zaffre.broadcast.image.Image;
+import dev.zaffre.broadcast.image.KeyIndex;
+import dev.zaffre.broadcast.join.ImageHandle;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryPool;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+
+/** An image whose sections are references into the worker's cache. */
+final class CachedImage implements ImageHandle {
+    private final String imageId;
+    private final List<SectionCache.Reference> references = new ArrayList<>();
+    private final CompletableFuture<Image> image;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    /** Starts to load the index and the columns in {@code typesByColumnIndex}. */
+    CachedImage(
+            SectionCache cache,
+            ImageDescriptor descriptor,
+            Map<Integer, Type> typesByColumnIndex,
+            MemoryPool queryPool,
+            LongAdder loadCount) {
+        imageId = descriptor.getImageId();
+        SectionDescriptor index = descriptor.index();
+        references.add(cache.acquire(index.id(), index.source(), queryPool, (bytes, _) -> {
+            loadCount.increment();
+            return new KeyIndex(bytes);
+        }));
+        Map<Integer, CompletableFuture<Object>> columnViews = new HashMap<>();
+        typesByColumnIndex.forEach((columnIndex, type) -> {
+            SectionDescriptor column = descriptor.columns().get(columnIndex);
+            references.add(cache.acquire(
+                    column.id(),
+                    column.source(),
+                    queryPool,
+                    (bytes, memory) -> new ColumnSection(bytes, type, memory)));
+            columnViews.put(columnIndex, references.getLast().getView());
+        });
+        image = CompletableFuture.allOf(
+                        references.stream().map(SectionCache.Reference::getView).toArray(CompletableFuture[]::new))
+                .thenApply(_ -> {
+                    Map<Integer, ColumnSection> columns = new HashMap<>();
+                    columnViews.forEach(
+                            (columnIndex, view) -> columns.put(columnIndex, (ColumnSection) view.resultNow()));
+                    return new Image((KeyIndex) references.getFirst().getView().resultNow(), columns);
+                });
+    }
+
+    @Override
+    public CompletableFuture<Image> getImage() {
+        return image;
+    }
+
+    @Override
+    public void checkIntact() {
+        if (references.stream().anyMatch(SectionCache.Reference::isModified)) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_CORRUPT,
+                    "A cache file of broadcast image " + imageId + " changed while it was in use");
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!closed.getAndSet(true)) {
+            references.forEach(SectionCache.Reference::close);
+        }
+    }
+}

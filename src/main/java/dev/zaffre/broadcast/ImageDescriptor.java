@@ -1,0 +1,27 @@
+package dev.zaffre.broadcast;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tells a worker how to get an image. It travels with each task that reads the image.
+ *
+ * @param keys indexes into {@code columns}
+ * @param columns in the order of the image's specification
+ */
+public record ImageDescriptor(List<Integer> keys, List<SectionDescriptor> columns, SectionDescriptor index) {
+    /** Returns the columns, followed by the index. */
+    List<SectionDescriptor> listSections() {
+        List<SectionDescriptor> sections = new ArrayList<>(columns);
+        sections.add(index);
+        return sections;
+    }
+
+    String getImageId() {
+        return index.id().imageId();
+    }
+
+    boolean isInline() {
+        return index.content() != null;
+    }
+}

@@ -1,0 +1,127 @@
+package dev.zaffre.broadcast;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.ImageSpec.QueryImage;
+import dev.zaffre.plan.ImageSpec.TableImage;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * The coordinator's side of broadcast joins: it turns image specifications into descriptors, and has the missing sections
+ * built. Its state is only a cache of what the workers hold, so coordinators need not agree. Thread-safe; it never blocks.
+ */
+public final class ImageDirectory {
+    private static final int MAX_SHARED_IMAGE_COUNT = 4096;
+
+    private final BuildCluster cluster;
+    private final Duration leaseTimeout;
+
+    /** By image id, in order of last use. */
+    @GuardedBy("this")
+    private final LinkedHashMap<String, SharedImage> sharedImages = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Creates a directory, and exports the broadcast metrics, which stay at zero on a coordinator. */
+    public ImageDirectory(
+            Transport transport,
+            Configuration configuration,
+            Metrics metrics,
+            PlanRunner runner,
+            Supplier<List<LiveWorker>> liveWorkers) {
+        cluster = new BuildCluster(transport, runner, liveWorkers);
+        leaseTimeout = configuration.get(BroadcastSettings.LEASE_TIMEOUT);
+        BroadcastMetrics.register(metrics);
+    }
+
+    /**
+     * Returns the lease of {@code specs}; it is already complete if they are known table images. Cancelling the future
+     * cancels the builds of subqueries, while those of tables continue for other queries.
+     */
+    public CompletableFuture<ImageLease> acquire(List<ImageSpec> specs) {
+        CompletableFuture<ImageLease> lease = new CompletableFuture<>();
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        Map<Integer, ImageDescriptor> descriptors = new ConcurrentHashMap<>();
+        List<CompletableFuture<Void>> resolutions = new ArrayList<>();
+        for (ImageSpec spec : specs) {
+            resolutions.add(CompletableFuture.completedFuture(spec)
+                    .thenCompose(_ -> resolve(spec, closed))
+                    .thenAccept(descriptor -> descriptors.put(spec.id(), descriptor))
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            lease.completeExceptionally(ZaffreException.from(failure));
+                        }
+                    }));
+        }
+        var _ = CompletableFuture.allOf(resolutions.toArray(CompletableFuture[]::new))
+                .thenRun(() -> lease.complete(new ImageLease(descriptors, () -> closed.complete(null))));
+        var _ = lease.whenComplete((_, failure) -> {
+            if (failure != null) {
+                closed.complete(null);
+            }
+        });
+        return lease;
+    }
+
+    /**
+     * Reports that an attempt with these descriptors failed with WORKER_LOST. The next acquisition asks the workers again,
+     * which costs one message if the holder is fine, and rebuilds only what no live worker has.
+     */
+    public void invalidate(Collection<ImageDescriptor> descriptors) {
+        for (ImageDescriptor descriptor : descriptors) {
+            if (descriptor.index().id().shared()) {
+                getSharedImage(descriptor.getImageId()).invalidate(descriptor);
+            }
+        }
+    }
+
+    /** Returns true if an image has shown that no two rows have equal non-NULL {@code columnNames}. */
+    public boolean isUniqueKey(String tableName, String tableVersion, List<String> columnNames) {
+        String imageId = createImageId(tableName, tableVersion, columnNames);
+        SharedImage image;
+        synchronized (this) {
+            image = sharedImages.get(imageId);
+        }
+        return image != null && image.hasUniqueKeys();
+    }
+
+    private CompletableFuture<ImageDescriptor> resolve(ImageSpec spec, CompletableFuture<Void> closed) {
+        return switch (spec) {
+            case QueryImage subquery -> new SubqueryImage(cluster, subquery, leaseTimeout, closed).build();
+            case TableImage table -> {
+                List<String> keyNames = table.keys().stream()
+                        .map(key -> table.columns().get(key).name())
+                        .toList();
+                yield getSharedImage(createImageId(table.tableName(), table.tableVersion(), keyNames))
+                        .resolve(table);
+            }
+        };
+    }
+
+    private synchronized SharedImage getSharedImage(String imageId) {
+        SharedImage image = sharedImages.computeIfAbsent(imageId, _ -> new SharedImage(cluster, imageId));
+        if (sharedImages.size() > MAX_SHARED_IMAGE_COUNT) {
+            sharedImages.pollFirstEntry();
+        }
+        return image;
+    }
+
+    private static String createImageId(String tableName, String tableVersion, List<String> keyNames) {
+        StringBuilder identity = new StringBuilder(tableVersion);
+        keyNames.forEach(name -> identity.append('\0').append(name));
+        return tableName + "/" + UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,154 @@
+package dev.zaffre.broadcast;
+
+import dev.zaffre.broadcast.cache.SectionCache;
+import dev.zaffre.broadcast.cache.SectionDownloader;
+import dev.zaffre.broadcast.cache.SectionId;
+import dev.zaffre.broadcast.cache.SectionServer;
+import dev.zaffre.broadcast.join.ImageHandle;
+import dev.zaffre.broadcast.join.JoinDefinition;
+import dev.zaffre.broadcast.join.JoinOperatorFactory;
+import dev.zaffre.broadcast.join.SelectionCache;
+import dev.zaffre.broadcast.join.UnmatchedRowsOperatorFactory;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeSettings;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.PlanNode.BroadcastJoin;
+import dev.zaffre.plan.PlanNode.BuildImage;
+import dev.zaffre.plan.PlanNode.UnmatchedRows;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * The worker's side of broadcast joins: it builds, caches, relays and opens images. Creating a factory starts the load of
+ * its image without blocking, and closing the factory releases the image. Thread-safe.
+ */
+public final class ImageStore implements AutoCloseable {
+    private static final long EVICTION_PERIOD_MILLIS = 200;
+    /** The selections of build filters get this fraction of the cache. */
+    private static final int SELECTION_CACHE_DIVISOR = 8;
+
+    private final BroadcastMetrics metrics;
+    private final long maxSize;
+    private final ExecutorService buildExecutor;
+    private final ScheduledExecutorService backgroundExecutor;
+    private final SectionCache sections;
+    private final SelectionCache selections;
+    private final InlineImages inlineImages;
+    private final ImageBuilder builder;
+
+    /**
+     * Creates a store and registers its handlers with {@code transport}.
+     *
+     * @param directory for the store's files; those of an earlier process are deleted
+     * @param cacheLimit the memory for shared images that no query uses
+     */
+    public ImageStore(
+            Transport transport, Path directory, Configuration configuration, Metrics nodeMetrics, long cacheLimit) {
+        prepareDirectory(directory);
+        metrics = BroadcastMetrics.register(nodeMetrics);
+        maxSize = configuration.get(BroadcastSettings.MAX_SIZE);
+        // Two threads at least, so that a small image need not wait for one large section.
+        int buildThreadCount = Math.max(2, configuration.get(NodeSettings.CPU_COUNT));
+        buildExecutor = Executors.newFixedThreadPool(buildThreadCount, createThreadFactory("broadcast-build-"));
+        backgroundExecutor = Executors.newSingleThreadScheduledExecutor(createThreadFactory("broadcast-cache-"));
+        long selectionLimit = cacheLimit / SELECTION_CACHE_DIVISOR;
+        SectionCache.Limits limits = new SectionCache.Limits(
+                cacheLimit - selectionLimit,
+                configuration.get(BroadcastSettings.DISK_LIMIT),
+                configuration.get(BroadcastSettings.RETENTION),
+                configuration.get(BroadcastSettings.LEASE_TIMEOUT));
+        sections = new SectionCache(directory, limits, new SectionDownloader(transport, metrics.receivedBytes()));
+        selections = new SelectionCache(selectionLimit, backgroundExecutor);
+        inlineImages = new InlineImages(metrics);
+        builder = new ImageBuilder(sections, directory, transport.getAddress(), metrics, buildExecutor);
+        new SectionServer(transport, sections, configuration.get(BroadcastSettings.FAN_OUT), metrics.sentBytes())
+                .registerHandlers();
+        var _ = backgroundExecutor.scheduleWithFixedDelay(
+                sections::evictIdleSections, EVICTION_PERIOD_MILLIS, EVICTION_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the factory of a join, whose operators throw WORKER_LOST if no worker can send the image. */
+    public OperatorFactory createJoinFactory(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
+        JoinDefinition join = new JoinDefinition(node, descriptor.keys());
+        ImageHandle handle = openImage(descriptor, node.imageTypes(), join.findImageColumns(), fragment);
+        Expression filter = node.buildFilter();
+        if (filter == null) {
+            return new JoinOperatorFactory(join, handle, null);
+        }
+        List<SectionId> ids =
+                descriptor.listSections().stream().map(SectionDescriptor::id).toList();
+        return new JoinOperatorFactory(
+                join,
+                handle,
+                selections.acquire(filter, node.imageTypes(), ids, ids.getLast().shared()));
+    }
+
+    public OperatorFactory createUnmatchedRowsFactory(
+            UnmatchedRows node, ImageDescriptor descriptor, FragmentContext fragment) {
+        BitSet columnIndexes = UnmatchedRowsOperatorFactory.findImageColumns(node);
+        return new UnmatchedRowsOperatorFactory(
+                node, openImage(descriptor, node.imageTypes(), columnIndexes, fragment));
+    }
+
+    /** Returns the factory of a build, whose operator finishes before its input if this worker has the sections. */
+    public OperatorFactory createBuildFactory(BuildImage node) {
+        return context -> new BuildImageOperator(node, builder, maxSize, context);
+    }
+
+    /** Returns the memory of shared images and of their filters' selections, which is at most the cache limit. */
+    public long getCachedBytes() {
+        return sections.getCachedBytes() + selections.getCachedBytes();
+    }
+
+    @Override
+    public void close() {
+        buildExecutor.shutdown();
+        backgroundExecutor.shutdown();
+        sections.close();
+        selections.clear();
+    }
+
+    private ImageHandle openImage(
+            ImageDescriptor descriptor, List<Type> types, BitSet columnIndexes, FragmentContext fragment) {
+        MemoryPool queryPool = fragment.memory().getPool();
+        if (descriptor.isInline()) {
+            return inlineImages.acquire(descriptor, types, queryPool);
+        }
+        Map<Integer, Type> typesByColumnIndex =
+                columnIndexes.stream().boxed().collect(Collectors.toMap(index -> index, types::get));
+        return new CachedImage(sections, descriptor, typesByColumnIndex, queryPool, metrics.loads());
+    }
+
+    private static ThreadFactory createThreadFactory(String namePrefix) {
+        return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+    }
+
+    private static void prepareDirectory(Path directory) {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(Files.createDirectories(directory), "{section,staging}-*")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot prepare the broadcast directory " + directory, e);
+        }
+    }
+}

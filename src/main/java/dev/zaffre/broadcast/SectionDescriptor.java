@@ -1,0 +1,14 @@
+package dev.zaffre.broadcast;
+
+import dev.zaffre.broadcast.cache.SectionId;
+import dev.zaffre.common.NodeAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a worker how to get a section.
+ *
+ * @param source a worker that holds it, and is the root of its distribution tree
+ * @param content the section itself, if it belongs to a small query-scoped image, which no worker holds
+ */
+@SuppressWarnings("ArrayRecordComponent") // Only descriptors without content are compared.
+public record SectionDescriptor(SectionId id, NodeAddress source, byte @Nullable [] content) {}

@@ -1,0 +1,249 @@
+package dev.zaffre.broadcast;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.broadcast.cache.SectionId;
+import dev.zaffre.broadcast.cache.SectionId.IndexSummary;
+import dev.zaffre.broadcast.cache.SectionProtocol;
+import dev.zaffre.broadcast.cache.SectionProtocol.ImageReference;
+import dev.zaffre.broadcast.cache.SectionProtocol.SectionList;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.ImageSpec.TableImage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator knows about the image of one table version and key. A section without a live holder is first searched
+ * for, on the likely workers and then on all, and only then built.
+ */
+final class SharedImage {
+    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(1);
+
+    private record Location(SectionId id, LiveWorker holder) {}
+
+    /** A running search for, and build of, some sections. It belongs to no query, so that none can cancel it. */
+    private record Resolution(Set<String> sectionNames, CompletableFuture<Void> future) {}
+
+    private final BuildCluster cluster;
+    private final String imageId;
+
+    @GuardedBy("this")
+    private final Map<String, Location> locationsByName = new HashMap<>();
+
+    @GuardedBy("this")
+    private final Set<LiveWorker> formerHolders = new LinkedHashSet<>();
+
+    @GuardedBy("this")
+    private final List<Resolution> resolutions = new ArrayList<>();
+
+    /** The index that every location belongs to. It is remembered when the index itself is lost. */
+    private volatile @Nullable IndexSummary index;
+
+    SharedImage(BuildCluster cluster, String imageId) {
+        this.cluster = cluster;
+        this.imageId = imageId;
+    }
+
+    boolean hasUniqueKeys() {
+        IndexSummary summary = index;
+        return summary != null && summary.uniqueKeys();
+    }
+
+    CompletableFuture<ImageDescriptor> resolve(TableImage spec) {
+        List<LiveWorker> liveWorkers = cluster.liveWorkers().get();
+        List<String> names = listSectionNames(spec);
+        Resolution resolution;
+        synchronized (this) {
+            locationsByName.values().removeIf(location -> !liveWorkers.contains(location.holder()));
+            Set<String> missingNames = findMissing(names);
+            if (missingNames.isEmpty()) {
+                return CompletableFuture.completedFuture(createDescriptor(spec, names));
+            }
+            resolution = findOrStartResolution(spec, missingNames);
+        }
+        // The failure of a build that needed other columns says nothing about these.
+        return resolution
+                .future()
+                .exceptionallyCompose(failure -> names.containsAll(resolution.sectionNames())
+                        ? CompletableFuture.failedFuture(failure)
+                        : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> resolve(spec));
+    }
+
+    /** Forgets the locations in {@code descriptor}, unless they have been replaced since. */
+    synchronized void invalidate(ImageDescriptor descriptor) {
+        for (SectionDescriptor section : descriptor.listSections()) {
+            Location location = locationsByName.get(section.id().name());
+            if (location != null && location.holder().address().equals(section.source())) {
+                locationsByName.remove(section.id().name());
+                formerHolders.add(location.holder());
+            }
+        }
+    }
+
+    @GuardedBy("this")
+    private Resolution findOrStartResolution(TableImage spec, Set<String> missingNames) {
+        for (Resolution running : resolutions) {
+            if (!Collections.disjoint(running.sectionNames(), missingNames)) {
+                return running;
+            }
+        }
+        Resolution resolution = new Resolution(missingNames, new CompletableFuture<>());
+        resolutions.add(resolution);
+        Thread.startVirtualThread(() -> runResolution(spec, resolution));
+        return resolution;
+    }
+
+    private void runResolution(TableImage spec, Resolution resolution) {
+        try {
+            try {
+                findOrBuild(spec, resolution.sectionNames());
+            } finally {
+                synchronized (this) {
+                    resolutions.remove(resolution);
+                }
+            }
+            resolution.future().complete(null);
+        } catch (RuntimeException e) {
+            resolution.future().completeExceptionally(ZaffreException.from(e));
+        }
+    }
+
+    private void findOrBuild(TableImage spec, Set<String> names) {
+        List<LiveWorker> failedBuilders = new ArrayList<>();
+        while (true) {
+            LiveWorker builder = cluster.chooseBuilder(imageId, failedBuilders);
+            List<LiveWorker> liveWorkers = cluster.liveWorkers().get();
+            Set<LiveWorker> likelyHolders = takeFormerHolders();
+            likelyHolders.retainAll(liveWorkers);
+            likelyHolders.add(builder);
+            if (search(likelyHolders, names)
+                    || search(
+                            liveWorkers.stream()
+                                    .filter(worker -> !likelyHolders.contains(worker))
+                                    .toList(),
+                            names)) {
+                return;
+            }
+            try {
+                build(spec, findMissing(names), builder);
+                return;
+            } catch (RuntimeException e) {
+                failedBuilders.add(builder);
+                if (!BuildCluster.shouldRetry(e, failedBuilders)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Asks {@code workers} at once, and returns whether all of {@code names} have a location. */
+    private boolean search(Collection<LiveWorker> workers, Set<String> names) {
+        CompletableFuture<Void> allFound = new CompletableFuture<>();
+        List<CompletableFuture<Void>> answers = new ArrayList<>();
+        for (LiveWorker worker : workers) {
+            answers.add(cluster.transport()
+                    .connect(worker.address())
+                    .call(SectionProtocol.LIST_SECTIONS, new ImageReference(imageId), LIST_TIMEOUT)
+                    .exceptionally(_ -> new SectionList(List.of()))
+                    .thenAccept(list -> {
+                        addLocations(list.sections(), worker);
+                        if (findMissing(names).isEmpty()) {
+                            allFound.complete(null);
+                        }
+                    }));
+        }
+        CompletableFuture.anyOf(allFound, CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new)))
+                .join();
+        return findMissing(names).isEmpty();
+    }
+
+    private void build(TableImage spec, Set<String> names, LiveWorker builder) {
+        List<Column> columns = new ArrayList<>(spec.columns().stream()
+                .filter(column -> names.contains(getSectionName(column)))
+                .distinct()
+                .toList());
+        List<String> columnSectionNames =
+                columns.stream().map(SharedImage::getSectionName).toList();
+        IndexSummary existingIndex = names.contains(SectionId.INDEX_NAME) ? null : index;
+        List<Integer> keys = new ArrayList<>();
+        if (existingIndex == null) {
+            for (int key : spec.keys()) {
+                Column keyColumn = spec.columns().get(key);
+                if (!columns.contains(keyColumn)) {
+                    columns.add(keyColumn);
+                }
+                keys.add(columns.indexOf(keyColumn));
+            }
+        }
+        BuildRequest request = new BuildRequest(imageId, true, columnSectionNames, keys, existingIndex);
+        List<List<Object>> rows = cluster.runner()
+                .run(BuildPlans.createTablePlan(spec, List.copyOf(columns), request, builder))
+                .join();
+        addLocations(
+                BuildPlans.parseResult(rows).stream().map(SectionDescriptor::id).toList(), builder);
+    }
+
+    /** Adopts an index if none has a location, and keeps only the sections that belong to the adopted one. */
+    private synchronized void addLocations(List<SectionId> ids, LiveWorker holder) {
+        for (SectionId id : ids) {
+            if (id.isIndex() && !locationsByName.containsKey(id.name())) {
+                index = id.index();
+                locationsByName
+                        .values()
+                        .removeIf(location -> !location.id().index().equals(id.index()));
+                locationsByName.put(id.name(), new Location(id, holder));
+            }
+        }
+        for (SectionId id : ids) {
+            if (index == null || id.index().equals(index)) {
+                locationsByName.putIfAbsent(id.name(), new Location(id, holder));
+            }
+        }
+    }
+
+    private synchronized Set<LiveWorker> takeFormerHolders() {
+        Set<LiveWorker> holders = new LinkedHashSet<>(formerHolders);
+        formerHolders.clear();
+        return holders;
+    }
+
+    private synchronized Set<String> findMissing(Collection<String> names) {
+        Set<String> missingNames = new LinkedHashSet<>(names);
+        missingNames.removeAll(locationsByName.keySet());
+        return missingNames;
+    }
+
+    @GuardedBy("this")
+    private ImageDescriptor createDescriptor(TableImage spec, List<String> names) {
+        List<SectionDescriptor> sections = new ArrayList<>();
+        for (String name : names) {
+            Location location = Objects.requireNonNull(locationsByName.get(name));
+            sections.add(new SectionDescriptor(location.id(), location.holder().address(), null));
+        }
+        SectionDescriptor indexSection = sections.removeLast();
+        return new ImageDescriptor(spec.keys(), sections, indexSection);
+    }
+
+    /** Returns the columns, followed by the index. */
+    private static List<String> listSectionNames(TableImage spec) {
+        List<String> names = new ArrayList<>();
+        spec.columns().forEach(column -> names.add(getSectionName(column)));
+        names.add(SectionId.INDEX_NAME);
+        return names;
+    }
+
+    private static String getSectionName(Column column) {
+        return SectionId.getColumnSectionName(column.name());
+    }
+}

@@ -1,0 +1,50 @@
+package dev.zaffre.broadcast.cache;
+
+import io.airlift.compress.v3.xxhash.XxHash64Hasher;
+import java.lang.foreign.MemorySegment;
+
+/** Divides sections into the chunks that are checksummed and sent. */
+public final class Chunks {
+    static final int CHUNK_SIZE = 1 << 20;
+
+    private Chunks() {}
+
+    public static long hashContent(MemorySegment section) {
+        return combineChecksums(computeChecksums(section));
+    }
+
+    static int getCount(long sectionSize) {
+        return Math.toIntExact(Math.ceilDiv(sectionSize, CHUNK_SIZE));
+    }
+
+    static MemorySegment slice(MemorySegment section, int chunkIndex) {
+        long offset = (long) chunkIndex * CHUNK_SIZE;
+        return section.asSlice(offset, Math.min(CHUNK_SIZE, section.byteSize() - offset));
+    }
+
+    static long computeChecksum(MemorySegment chunk) {
+        return XxHash64Hasher.hash(chunk);
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // The yield is for fairness, not for correctness.
+    static long[] computeChecksums(MemorySegment section) {
+        long[] checksums = new long[getCount(section.byteSize())];
+        for (int chunkIndex = 0; chunkIndex < checksums.length; chunkIndex++) {
+            checksums[chunkIndex] = computeChecksum(slice(section, chunkIndex));
+            // Virtual threads are not preempted, and a large section takes seconds to read from disk.
+            if (Thread.currentThread().isVirtual()) {
+                Thread.yield();
+            }
+        }
+        return checksums;
+    }
+
+    /** Returns the content hash of a section. */
+    static long combineChecksums(long[] checksums) {
+        long hash = checksums.length;
+        for (long checksum : checksums) {
+            hash = XxHash64Hasher.hash(checksum, hash);
+        }
+        return hash;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of an image, read in place. The section holds the row count, an optional bitmap of the NULL rows, the
+ * {@link Encoding} and the values. Thread-safe.
+ */
+public final class ColumnSection {
+    /** The stored forms of values. */
+    enum Encoding {
+        /** A {@link PackedArray} for each word of the layout. */
+        PACKED,
+        /** A {@link PackedArray} of codes, the number of distinct strings and a {@link StringArray} of them. */
+        DICTIONARY,
+        /** A {@link StringArray}. */
+        STRINGS,
+        /** A {@link SymbolTable} and a {@link StringArray} of compressed strings. */
+        COMPRESSED_STRINGS
+    }
+
+    @FunctionalInterface
+    private interface ValueReader {
+        void gatherValues(int[] rows, int count, Buffer target, ScratchVector scratch);
+    }
+
+    private final Type type;
+    private final @Nullable Buffer nullBitmap;
+    private final ValueReader valueReader;
+    private @Nullable Dictionary dictionary;
+
+    /** Opens {@code section} without any work for each row. A dictionary is allocated in {@code memory}. */
+    public ColumnSection(Buffer section, Type type, MemoryContext memory) {
+        this.type = type;
+        SectionCursor cursor = new SectionCursor(section);
+        int rowCount = cursor.readInt(KeyIndex.MAX_ROW_COUNT);
+        nullBitmap = cursor.readBoolean() ? cursor.take(Bitmaps.getSize(rowCount)) : null;
+        Encoding encoding = cursor.readEnum(Encoding.values());
+        if ((encoding == Encoding.PACKED) == (type.getLayout() == Layout.STRING)) {
+            throw cursor.createCorruptionException("the encoding " + encoding + " does not apply to " + type);
+        }
+        valueReader = switch (encoding) {
+            case PACKED -> openPacked(cursor, rowCount, type.getLayout().getWordCount());
+            case DICTIONARY -> {
+                ValueReader codeReader = openPacked(cursor, rowCount, 1);
+                dictionary = openDictionary(cursor, memory);
+                yield codeReader;
+            }
+            case STRINGS -> {
+                StringArray strings = StringArray.read(cursor, rowCount);
+                yield (rows, count, target, _) -> strings.gather(rows, count, target);
+            }
+            case COMPRESSED_STRINGS -> openCompressedStrings(cursor, rowCount);
+        };
+    }
+
+    /** Returns the values of {@code rows}, valid until {@code scratch} is reused. Row 0 is readable in an empty image. */
+    public Vector gather(int[] rows, int count, ScratchVector scratch) {
+        Buffer values = scratch.prepareValues(count);
+        valueReader.gatherValues(rows, count, values, scratch);
+        Buffer nulls = nullBitmap == null ? null : gatherNulls(nullBitmap, rows, count, scratch.prepareNulls(count));
+        return new Vector(type, values, nulls, dictionary);
+    }
+
+    private static Buffer gatherNulls(Buffer nullBitmap, int[] rows, int count, Buffer nulls) {
+        for (int index = 0; index < count; index++) {
+            nulls.setByte(index, (byte) Bitmaps.getBit(nullBitmap, rows[index]));
+        }
+        return nulls;
+    }
+
+    private static ValueReader openPacked(SectionCursor cursor, int rowCount, int wordCount) {
+        PackedArray lowWords = PackedArray.read(cursor, rowCount);
+        if (wordCount == 1) {
+            return (rows, count, target, _) -> lowWords.gather(rows, count, target);
+        }
+        PackedArray highWords = PackedArray.read(cursor, rowCount);
+        return (rows, count, target, _) -> {
+            lowWords.gatherIntoPairs(rows, count, target, 0);
+            highWords.gatherIntoPairs(rows, count, target, 1);
+        };
+    }
+
+    private static ValueReader openCompressedStrings(SectionCursor cursor, int rowCount) {
+        SymbolTable symbols = new SymbolTable(cursor);
+        StringArray strings = StringArray.read(cursor, rowCount);
+        return (rows, count, target, scratch) -> {
+            strings.gather(rows, count, target);
+            symbols.decodeStrings(target, count, scratch);
+        };
+    }
+
+    private static Dictionary openDictionary(SectionCursor cursor, MemoryContext memory) {
+        int size = cursor.readInt(Dictionary.MAX_CAPACITY);
+        Buffer strings = memory.allocate(16L * size);
+        StringArray.read(cursor, size).gather(IntStream.range(0, size).toArray(), size, strings);
+        Dictionary result = new Dictionary(memory, Math.max(1, size), Long.MAX_VALUE);
+        for (int code = 0; code < size; code++) {
+            if (result.intern(strings.getLong(2L * code), (int) strings.getLong(2L * code + 1)) != code) {
+                throw cursor.createCorruptionException("the dictionary entry " + code + " is a duplicate");
+            }
+        }
+        memory.free(strings);
+        return result;
+    }
+}

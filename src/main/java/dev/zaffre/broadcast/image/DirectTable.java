@@ -1,0 +1,43 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.memory.Buffer;
+import java.util.function.LongConsumer;
+
+/** The table of dense words. Slot {@code word - minimum} holds the row plus one; the slot after the range is empty. */
+record DirectTable(long minimum, long wordCount, Buffer slots) implements WordTable {
+    static long getSize(long wordCount) {
+        return 4 * (wordCount + 1);
+    }
+
+    @Override
+    public void findRows(long[] words, int count, int[] rows, BucketTable.Scratch scratch) {
+        for (int index = 0; index < count; index++) {
+            long slot = words[index] - minimum;
+            rows[index] = slots.getInt(Long.compareUnsigned(slot, wordCount) < 0 ? slot : wordCount) - 1;
+        }
+    }
+
+    @Override
+    public int insertWords(long[] words, int[] rows, int count, BucketTable.Scratch scratch) {
+        int duplicateCount = 0;
+        for (int index = 0; index < count; index++) {
+            long slot = words[index] - minimum;
+            if (slots.getInt(slot) == 0) {
+                slots.setInt(slot, rows[index] + 1);
+            } else {
+                duplicateCount++;
+            }
+        }
+        return duplicateCount;
+    }
+
+    @Override
+    public void forEachWord(Buffer rowBitmap, LongConsumer action) {
+        for (long slot = 0; slot < wordCount; slot++) {
+            int row = slots.getInt(slot) - 1;
+            if (row != NO_ROW && Bitmaps.getBit(rowBitmap, row) != 0) {
+                action.accept(minimum + slot);
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.memory.Buffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index of an image, read in place. It finds rows by a 64-bit key word, which is the key itself if that is
+ * {@linkplain #isExact exact}, and otherwise a hash, so that the caller compares the key columns. Rows with a NULL key
+ * are not indexed. Thread-safe.
+ *
+ * <p>The section holds the row count, whether a key is NULL, the {@link WordTable} and, if a word repeats, the {@link
+ * RowGroups}.
+ */
+public final class KeyIndex {
+    public static final int MAX_ROW_COUNT = Integer.MAX_VALUE - 64;
+
+    private final int rowCount;
+    private final boolean hasNullKey;
+    private final WordTable table;
+    private final @Nullable RowGroups groups;
+
+    public KeyIndex(Buffer section) {
+        SectionCursor cursor = new SectionCursor(section);
+        rowCount = cursor.readInt(MAX_ROW_COUNT);
+        hasNullKey = cursor.readBoolean();
+        table = readTable(cursor, rowCount);
+        groups = cursor.readBoolean() ? RowGroups.take(cursor, rowCount) : null;
+    }
+
+    /** Returns whether equal words of a key with these types imply equal keys. */
+    public static boolean isExact(List<Type> keyTypes) {
+        return keyTypes.isEmpty()
+                || (keyTypes.size() == 1 && keyTypes.getFirst().getLayout() == Layout.LONG);
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public boolean hasNullKey() {
+        return hasNullKey;
+    }
+
+    /** Returns the rows of each word; absent if no two rows have the same. */
+    public @Nullable RowGroups getGroups() {
+        return groups;
+    }
+
+    WordTable getTable() {
+        return table;
+    }
+
+    private static WordTable readTable(SectionCursor cursor, int rowCount) {
+        boolean isDirect = cursor.readBoolean();
+        long minimumOrSeed = cursor.readLong();
+        if (isDirect) {
+            int wordCount = cursor.readInt(Integer.MAX_VALUE);
+            return new DirectTable(minimumOrSeed, wordCount, cursor.take(DirectTable.getSize(wordCount)));
+        }
+        cursor.alignTo(BucketTable.BUCKET_SIZE);
+        return new BucketTable(cursor.take(BucketTable.getSize(rowCount)), rowCount, minimumOrSeed);
+    }
+}

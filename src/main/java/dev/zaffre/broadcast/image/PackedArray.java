@@ -1,0 +1,56 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
+import java.util.Objects;
+
+/**
+ * Integers stored as differences from {@code base}, in {@code width} bytes each, from 0 to 8. Element 0 is readable even
+ * if there are no elements.
+ */
+record PackedArray(long address, int length, long base, int width, long mask) {
+    /** Reserves space for {@code count} values from {@code minimum} to {@code maximum}. */
+    static PackedArray create(SectionCursor cursor, int count, long minimum, long maximum) {
+        int width = (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) + 7) / 8;
+        cursor.writeLong(minimum);
+        cursor.writeLong(width);
+        return take(cursor, count, minimum, width);
+    }
+
+    static PackedArray read(SectionCursor cursor, int count) {
+        long base = cursor.readLong();
+        return take(cursor, count, base, cursor.readInt(Long.BYTES));
+    }
+
+    long get(int index) {
+        return (NativeMemory.getLong(getAddress(index)) & mask) + base;
+    }
+
+    /** Stores a value and clears the following 7 or fewer bytes, so indexes must be set in ascending order. */
+    void set(int index, long value) {
+        NativeMemory.setLong(getAddress(index), value - base);
+    }
+
+    /** Stores the element {@code rows[i]} in {@code target[i]}. */
+    void gather(int[] rows, int count, Buffer target) {
+        for (int index = 0; index < count; index++) {
+            target.setLong(index, get(rows[index]));
+        }
+    }
+
+    /** Stores the element {@code rows[i]} in {@code target[2 * i + wordIndex]}. */
+    void gatherIntoPairs(int[] rows, int count, Buffer target, int wordIndex) {
+        for (int index = 0; index < count; index++) {
+            target.setLong(2L * index + wordIndex, get(rows[index]));
+        }
+    }
+
+    private long getAddress(int index) {
+        return address + (long) Objects.checkIndex(index, length) * width;
+    }
+
+    private static PackedArray take(SectionCursor cursor, int count, long base, int width) {
+        long address = cursor.take((long) count * width + Long.BYTES).address();
+        return new PackedArray(address, Math.max(1, count), base, width, width == 0 ? 0 : -1L >>> (64 - 8 * width));
+    }
+}

@@ -1,0 +1,41 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+
+/**
+ * The rows of each key word, in table order, for an index with duplicates. The group whose first row is {@code r} is
+ * {@code rows} from {@code starts[r]} to {@code starts[r + 1]}; for any other row, that range is empty.
+ */
+public record RowGroups(Buffer starts, Buffer rows) {
+    static RowGroups take(SectionCursor cursor, int rowCount) {
+        return new RowGroups(cursor.take(4L * (rowCount + 1)), cursor.take(4L * rowCount));
+    }
+
+    public int getStart(int firstRow) {
+        return starts.getInt(firstRow);
+    }
+
+    public int getEnd(int firstRow) {
+        return starts.getInt(firstRow + 1);
+    }
+
+    public int getRow(int position) {
+        return rows.getInt(position);
+    }
+
+    /** Returns these groups with only the rows in {@code rowBitmap}, of which there are {@code selectedCount}. */
+    public RowGroups select(Buffer rowBitmap, int selectedCount, MemoryContext memory) {
+        RowGroups selected = new RowGroups(memory.allocateZeroed(starts.size()), memory.allocate(4L * selectedCount));
+        int count = 0;
+        for (int firstRow = 0; firstRow < rows.size() / 4; firstRow++) {
+            for (int position = getStart(firstRow); position < getEnd(firstRow); position++) {
+                if (Bitmaps.getBit(rowBitmap, getRow(position)) != 0) {
+                    selected.rows.setInt(count++, getRow(position));
+                }
+            }
+            selected.starts.setInt(firstRow + 1, count);
+        }
+        return selected;
+    }
+}

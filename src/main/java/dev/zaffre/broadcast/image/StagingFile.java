@@ -1,0 +1,85 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/** Append-only bytes that stay in memory until the first {@link #flush}, and then move to a temporary file. */
+final class StagingFile implements AutoCloseable {
+    private final MemoryContext memory;
+    private final Path directory;
+    private Buffer buffer = Buffer.EMPTY;
+    private long bufferedSize;
+    private long flushedSize;
+    private @Nullable Path path;
+    private @Nullable Arena mappingArena;
+
+    StagingFile(MemoryContext memory, Path directory) {
+        this.memory = memory;
+        this.directory = directory;
+    }
+
+    long getSize() {
+        return flushedSize + bufferedSize;
+    }
+
+    long getBufferedSize() {
+        return bufferedSize;
+    }
+
+    /** Returns space for the next {@code byteCount} bytes, which is padded and valid until the next call. */
+    Buffer append(long byteCount) {
+        buffer = memory.grow(buffer, bufferedSize + byteCount);
+        bufferedSize += byteCount;
+        return buffer.slice(bufferedSize - byteCount, byteCount);
+    }
+
+    void flush() throws IOException {
+        if (path == null) {
+            path = Files.createTempFile(directory, "staging-", "");
+        }
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
+            ByteBuffer bytes = buffer.slice(0, bufferedSize).asByteBuffer();
+            while (bytes.hasRemaining()) {
+                channel.write(bytes);
+            }
+        }
+        flushedSize += bufferedSize;
+        bufferedSize = 0;
+    }
+
+    /** Ends appending, and returns the content with padding. It is valid until {@link #close}. */
+    @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
+    Buffer seal() throws IOException {
+        append(Buffer.PADDING);
+        Path filePath = path;
+        if (filePath == null) {
+            return buffer;
+        }
+        flush();
+        try (FileChannel channel = FileChannel.open(filePath)) {
+            mappingArena = Arena.ofShared();
+            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, flushedSize, mappingArena);
+            return new Buffer(mapping.address(), flushedSize);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (mappingArena != null) {
+            mappingArena.close();
+            mappingArena = null;
+        }
+        if (path != null) {
+            Files.deleteIfExists(path);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Concatenated strings. String {@code i} starts at {@code i * minLength + excessOffsets[i]}, so strings of one length need
+ * no offsets, and locating them misses no cache.
+ */
+record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
+    static StringArray read(SectionCursor cursor, int count) {
+        int minLength = cursor.readInt(Integer.MAX_VALUE);
+        // Two offsets at least, so that string 0 is readable even if there are no strings.
+        PackedArray excessOffsets = PackedArray.read(cursor, Math.max(1, count) + 1);
+        return new StringArray(minLength, excessOffsets, cursor.take(cursor.readLong()));
+    }
+
+    /** Stores the address and length of string {@code rows[i]} in pair {@code i} of {@code target}. */
+    void gather(int[] rows, int count, Buffer target) {
+        for (int index = 0; index < count; index++) {
+            int row = rows[index];
+            long excessOffset = excessOffsets.get(row);
+            long offset = (long) row * minLength + excessOffset;
+            long length = excessOffsets.get(row + 1) - excessOffset + minLength;
+            target.setLong(2L * index, bytes.address() + Objects.checkFromIndexSize(offset, length, bytes.size()));
+            target.setLong(2L * index + 1, length);
+        }
+    }
+
+    /** Appends strings in order, compressed if it has an encoder. */
+    static final class Writer {
+        private final SectionCursor cursor;
+        private final int minLength;
+        private final @Nullable SymbolEncoder encoder;
+        private final PackedArray excessOffsets;
+        private final Buffer byteCountField;
+        private final Buffer bytes;
+        private int count;
+        private long byteCount;
+
+        /** {@code minLength} and {@code maxByteCount} are bounds on the stored, possibly compressed, strings. */
+        Writer(
+                SectionCursor cursor,
+                int totalCount,
+                int minLength,
+                long maxByteCount,
+                @Nullable SymbolEncoder encoder) {
+            this.cursor = cursor;
+            this.minLength = minLength;
+            this.encoder = encoder;
+            cursor.writeLong(minLength);
+            excessOffsets = PackedArray.create(
+                    cursor, Math.max(1, totalCount) + 1, 0, maxByteCount - (long) totalCount * minLength);
+            byteCountField = cursor.take(Long.BYTES);
+            bytes = cursor.peekRemaining().slice(0, maxByteCount);
+        }
+
+        void append(Vector strings, int rowCount) {
+            for (int row = 0; row < rowCount; row++) {
+                long sourceAddress = strings.getStringAddress(row);
+                int length = strings.getStringLength(row);
+                if (encoder == null) {
+                    Strings.copy(sourceAddress, bytes.address() + byteCount, length);
+                    byteCount += length;
+                } else {
+                    byteCount += encoder.encode(sourceAddress, length, bytes.address() + byteCount);
+                }
+                count++;
+                excessOffsets.set(count, byteCount - (long) count * minLength);
+            }
+        }
+
+        void finish() {
+            new Buffer(bytes.address() + byteCount, Buffer.PADDING).fill((byte) 0);
+            byteCountField.setLong(0, byteCount);
+            cursor.take(byteCount);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.broadcast.image.ColumnSection.Encoding;
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the encoding of a string column and writes it, followed by the values. */
+final class StringColumnWriter {
+    /** Consumers do work for each code, so a larger dictionary must be much smaller than its column. */
+    private static final int SMALL_DICTIONARY_SIZE = 2048;
+
+    private static final int MIN_ROWS_PER_CODE = 4;
+    private static final long MAX_DICTIONARY_BYTES = 2 << 20;
+    /** Shorter strings are read in place: they are what queries filter and group by, and they gain few cache lines. */
+    private static final int MIN_COMPRESSED_AVERAGE_LENGTH = 48;
+
+    private static final long MIN_COMPRESSED_COLUMN_SIZE = 1 << 20;
+    private static final double MAX_COMPRESSION_RATIO = 0.8;
+    private static final int SAMPLE_ROW_COUNT = 512;
+    private static final int MAX_SAMPLE_LENGTH = 256;
+
+    private final StagedTable table;
+    private final List<Integer> columnIndexes;
+    private final SectionCursor cursor;
+    private final int rowCount;
+    private final WordRange lengthRange = new WordRange();
+    private final List<Buffer> sample = new ArrayList<>();
+    private long byteCount;
+
+    StringColumnWriter(StagedTable table, int columnIndex, SectionCursor cursor) {
+        this.table = table;
+        this.cursor = cursor;
+        columnIndexes = List.of(columnIndex);
+        rowCount = table.getRowCount();
+    }
+
+    /** Bounds every encoding, because a staged string takes 4 bytes more than its length. */
+    static long getMaxSize(long stagedSize) {
+        return SymbolEncoder.MAX_EXPANSION * stagedSize + (stagedSize < MIN_COMPRESSED_COLUMN_SIZE ? 0 : 16 * 256);
+    }
+
+    void write() {
+        try (MemoryContext memory = table.createScratchMemory()) {
+            if (!tryWriteDictionary(memory)) {
+                table.visitBatches(columnIndexes, (batch, firstRow) -> {
+                    analyzeStrings(batch.getColumn(0), batch.rowCount(), firstRow);
+                    return true;
+                });
+                writeStrings(createEncoder(memory));
+            }
+        }
+    }
+
+    private boolean tryWriteDictionary(MemoryContext memory) {
+        int capacity = Math.clamp(rowCount / MIN_ROWS_PER_CODE, SMALL_DICTIONARY_SIZE, Dictionary.MAX_CAPACITY);
+        Dictionary dictionary = new Dictionary(memory, Math.min(capacity, rowCount + 1), MAX_DICTIONARY_BYTES);
+        // The width of a code is known only at the end, so the codes wait in the section, past their final location.
+        Buffer wideCodes = cursor.peekRemaining().slice(Buffer.PADDING, 2L * rowCount);
+        long[] writtenSize = {0};
+        boolean fits = table.visitBatches(columnIndexes, (batch, firstRow) -> {
+            writtenSize[0] += 2L * batch.rowCount();
+            return internStrings(batch.getColumn(0), batch.rowCount(), dictionary, wideCodes, firstRow);
+        });
+        if (!fits) {
+            wideCodes.slice(0, writtenSize[0]).fill((byte) 0);
+            return false;
+        }
+        cursor.writeEnum(Encoding.DICTIONARY);
+        PackedArray codes = PackedArray.create(cursor, rowCount, 0, dictionary.getSize() - 1);
+        for (int row = 0; row < rowCount; row++) {
+            codes.set(row, Short.toUnsignedInt(wideCodes.getShort(row)));
+        }
+        long codesEnd = codes.address() + (long) rowCount * codes.width();
+        new Buffer(codesEnd, wideCodes.address() + wideCodes.size() - codesEnd).fill((byte) 0);
+        writeDictionaryStrings(dictionary);
+        return true;
+    }
+
+    private static boolean internStrings(Vector column, int count, Dictionary dictionary, Buffer codes, int firstRow) {
+        for (int row = 0; row < count; row++) {
+            int code = dictionary.intern(column.getStringAddress(row), column.getStringLength(row));
+            if (code == Dictionary.FULL) {
+                return false;
+            }
+            codes.setShort(firstRow + row, (short) code);
+        }
+        return true;
+    }
+
+    private void writeDictionaryStrings(Dictionary dictionary) {
+        Vector strings = dictionary.asVector(table.getType(columnIndexes.getFirst()));
+        analyzeStrings(strings, dictionary.getSize(), 0);
+        cursor.writeLong(dictionary.getSize());
+        StringArray.Writer writer = new StringArray.Writer(cursor, dictionary.getSize(), 0, byteCount, null);
+        writer.append(strings, dictionary.getSize());
+        writer.finish();
+    }
+
+    private void analyzeStrings(Vector column, int count, int firstRow) {
+        for (int row = 0; row < count; row++) {
+            int length = column.getStringLength(row);
+            lengthRange.add(length);
+            byteCount += length;
+        }
+        int stride = rowCount / SAMPLE_ROW_COUNT + 1;
+        for (int row = Math.floorMod(-firstRow, stride); row < count; row += stride) {
+            sample.add(
+                    new Buffer(column.getStringAddress(row), Math.min(MAX_SAMPLE_LENGTH, column.getStringLength(row))));
+        }
+    }
+
+    /** Returns an encoder if compression is worthwhile. */
+    private @Nullable SymbolEncoder createEncoder(MemoryContext memory) {
+        if (byteCount < Math.max(MIN_COMPRESSED_COLUMN_SIZE, (long) MIN_COMPRESSED_AVERAGE_LENGTH * rowCount)) {
+            return null;
+        }
+        SymbolEncoder encoder = SymbolEncoder.train(sample);
+        long scratchAddress = memory.allocate((long) SymbolEncoder.MAX_EXPANSION * MAX_SAMPLE_LENGTH)
+                .address();
+        long sampleSize = 0;
+        long compressedSize = 0;
+        for (Buffer string : sample) {
+            sampleSize += string.size();
+            compressedSize += encoder.encode(string.address(), (int) string.size(), scratchAddress);
+        }
+        return compressedSize < MAX_COMPRESSION_RATIO * sampleSize ? encoder : null;
+    }
+
+    private void writeStrings(@Nullable SymbolEncoder encoder) {
+        StringArray.Writer writer;
+        if (encoder == null) {
+            cursor.writeEnum(Encoding.STRINGS);
+            writer = new StringArray.Writer(cursor, rowCount, (int) lengthRange.getMinimum(), byteCount, null);
+        } else {
+            cursor.writeEnum(Encoding.COMPRESSED_STRINGS);
+            SymbolTable.write(encoder.getSymbols(), cursor);
+            writer = new StringArray.Writer(cursor, rowCount, 0, SymbolEncoder.MAX_EXPANSION * byteCount, encoder);
+        }
+        table.visitBatches(columnIndexes, (batch, _) -> {
+            writer.append(batch.getColumn(0), batch.rowCount());
+            return true;
+        });
+        writer.finish();
+    }
+}

@@ -1,0 +1,18 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.memory.Buffer;
+import java.util.function.LongConsumer;
+
+/** Maps 64-bit key words to the first row that has each. Only the builder inserts; lookups are thread-safe. */
+sealed interface WordTable permits DirectTable, BucketTable {
+    int NO_ROW = -1;
+
+    /** Stores the row of each of the first {@code count} of {@code words}, or {@link #NO_ROW}, in {@code rows}. */
+    void findRows(long[] words, int count, int[] rows, BucketTable.Scratch scratch);
+
+    /** Adds the words that are new, and returns how many were not; a negative number if the table cannot hold them. */
+    int insertWords(long[] words, int[] rows, int count, BucketTable.Scratch scratch);
+
+    /** Calls {@code action} with the word of each entry whose row is in {@code rowBitmap}. */
+    void forEachWord(Buffer rowBitmap, LongConsumer action);
+}

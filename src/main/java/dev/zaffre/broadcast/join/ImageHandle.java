@@ -1,0 +1,15 @@
+package dev.zaffre.broadcast.join;
+
+import dev.zaffre.broadcast.image.Image;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps the sections that one plan node reads in memory until it is closed. */
+public interface ImageHandle extends AutoCloseable {
+    CompletableFuture<Image> getImage();
+
+    /** Throws if the bytes of the image may have changed since they were verified. */
+    void checkIntact();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,73 @@
+package dev.zaffre.broadcast.join;
+
+import dev.zaffre.broadcast.image.Image;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.Operator;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Blocks until an image is loaded, and then delegates to an operator that reads it. */
+final class ImageOperator implements Operator {
+    private final ImageHandle handle;
+    private final Function<Image, Operator> delegateFactory;
+    private @Nullable Operator delegate;
+    private boolean finished;
+
+    ImageOperator(ImageHandle handle, Function<Image, Operator> delegateFactory) {
+        this.handle = handle;
+        this.delegateFactory = delegateFactory;
+    }
+
+    @Override
+    public boolean needsInput() {
+        return delegate != null && delegate.needsInput();
+    }
+
+    @Override
+    public void addInput(Batch batch) {
+        Objects.requireNonNull(delegate).addInput(batch);
+    }
+
+    @Override
+    public void finishInput() {
+        Objects.requireNonNull(delegate).finishInput();
+    }
+
+    @Override
+    public @Nullable Batch getOutput() {
+        if (delegate == null) {
+            if (!handle.getImage().isDone()) {
+                return null;
+            }
+            delegate = delegateFactory.apply(getLoadedImage());
+        }
+        if (delegate.isFinished()) {
+            handle.checkIntact();
+            finished = true;
+            return null;
+        }
+        return delegate.getOutput();
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlocker() {
+        return delegate == null ? handle.getImage() : delegate.getBlocker();
+    }
+
+    private Image getLoadedImage() {
+        try {
+            return handle.getImage().join();
+        } catch (CompletionException e) {
+            throw ZaffreException.from(e);
+        }
+    }
+}

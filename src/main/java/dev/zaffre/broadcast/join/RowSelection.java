@@ -1,0 +1,79 @@
+package dev.zaffre.broadcast.join;
+
+import dev.zaffre.broadcast.image.Bitmaps;
+import dev.zaffre.broadcast.image.Image;
+import dev.zaffre.broadcast.image.KeyFilter;
+import dev.zaffre.broadcast.image.RowGroups;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a build filter over a whole image, in the form that suits the image. At most one component is present.
+ *
+ * @param groups for an index with duplicates: its groups without the rejected rows
+ * @param keyFilter for a small part of a large image: rejects most probes before the index; the others need the filter
+ * @param rowBitmap otherwise: the rows that pass
+ */
+record RowSelection(
+        @Nullable RowGroups groups,
+        @Nullable KeyFilter keyFilter,
+        @Nullable Buffer rowBitmap) {
+    /** No result: the filter is evaluated for each match. */
+    static final RowSelection NONE = new RowSelection(null, null, null);
+
+    private static final int BATCH_SIZE = 4096;
+    /** A smaller index is about as fast as a key filter. */
+    private static final int MIN_KEY_FILTER_ROW_COUNT = 1 << 14;
+
+    private static final int MIN_KEY_FILTER_REDUCTION = 4;
+
+    /** Evaluates {@code filter} for every row. Only the result stays allocated in {@code memory}. */
+    static RowSelection compute(Image image, List<Type> imageTypes, Expression filter, MemoryContext memory) {
+        int rowCount = image.index().getRowCount();
+        Buffer rowBitmap = memory.allocateZeroed(Bitmaps.getSize(rowCount));
+        int selectedCount;
+        try (MemoryContext scratchMemory = memory.createChild()) {
+            selectedCount = selectRows(
+                    new PairFilter(filter, List.of(), imageTypes, image, scratchMemory), rowCount, rowBitmap);
+        }
+        RowGroups allGroups = image.index().getGroups();
+        RowSelection selection;
+        if (allGroups != null) {
+            selection = new RowSelection(allGroups.select(rowBitmap, selectedCount, memory), null, null);
+        } else if (rowCount >= MIN_KEY_FILTER_ROW_COUNT && selectedCount <= rowCount / MIN_KEY_FILTER_REDUCTION) {
+            selection = new RowSelection(null, new KeyFilter(image.index(), rowBitmap, selectedCount, memory), null);
+        } else {
+            return new RowSelection(null, null, rowBitmap);
+        }
+        memory.free(rowBitmap);
+        return selection;
+    }
+
+    /** Returns whether the selection replaces the filter. */
+    boolean isExact() {
+        return groups != null || rowBitmap != null;
+    }
+
+    private static int selectRows(PairFilter filter, int rowCount, Buffer rowBitmap) {
+        int[] rows = new int[Math.min(BATCH_SIZE, rowCount)];
+        int selectedCount = 0;
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Math.min(BATCH_SIZE, rowCount - firstRow)) {
+            int count = Math.min(BATCH_SIZE, rowCount - firstRow);
+            fillAscending(rows, firstRow, count);
+            count = filter.retainImageRows(rows, count);
+            Bitmaps.setBits(rowBitmap, rows, count);
+            selectedCount += count;
+        }
+        return selectedCount;
+    }
+
+    private static void fillAscending(int[] rows, int firstRow, int count) {
+        for (int index = 0; index < count; index++) {
+            rows[index] = firstRow + index;
+        }
+    }
+}

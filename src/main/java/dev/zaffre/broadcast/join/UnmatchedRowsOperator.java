@@ -1,0 +1,85 @@
+package dev.zaffre.broadcast.join;
+
+import dev.zaffre.broadcast.image.Bitmaps;
+import dev.zaffre.broadcast.image.Image;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.PlanNode.UnmatchedRows;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link UnmatchedRows}. */
+final class UnmatchedRowsOperator implements Operator {
+    private final Image image;
+    private final List<Integer> outputs;
+    private final List<ScratchVector> scratchVectors = new ArrayList<>();
+    private final PairFilter filter;
+    private final Buffer matchedRows;
+    private final int[] rows;
+    private boolean inputFinished;
+    private int nextRow;
+
+    UnmatchedRowsOperator(UnmatchedRows node, Image image, OperatorContext context) {
+        this.image = image;
+        outputs = node.buildOutputs();
+        node.getOutputTypes().forEach(type -> scratchVectors.add(new ScratchVector(type, context.getMemory())));
+        filter = new PairFilter(node.buildFilter(), List.of(), node.imageTypes(), image, context.getMemory());
+        matchedRows =
+                context.getMemory().allocateZeroed(Bitmaps.getSize(image.index().getRowCount()));
+        rows = new int[context.getBatchSize()];
+    }
+
+    @Override
+    public boolean needsInput() {
+        return !inputFinished;
+    }
+
+    @Override
+    public void addInput(Batch batch) {
+        Vector wordIndexes = batch.getColumn(0);
+        Vector words = batch.getColumn(1);
+        for (int row = 0; row < batch.rowCount(); row++) {
+            long wordIndex = wordIndexes.getLong(row);
+            matchedRows.setLong(wordIndex, matchedRows.getLong(wordIndex) | words.getLong(row));
+        }
+    }
+
+    @Override
+    public void finishInput() {
+        inputFinished = true;
+    }
+
+    @Override
+    public @Nullable Batch getOutput() {
+        int count = inputFinished ? filter.retainImageRows(rows, findNextUnmatchedRows()) : 0;
+        if (count == 0) {
+            return null;
+        }
+        List<Vector> columns = new ArrayList<>();
+        for (int columnIndex : outputs) {
+            columns.add(image.getColumn(columnIndex).gather(rows, count, scratchVectors.get(columns.size())));
+        }
+        return new Batch(count, columns);
+    }
+
+    @Override
+    public boolean isFinished() {
+        return inputFinished && nextRow == image.index().getRowCount();
+    }
+
+    private int findNextUnmatchedRows() {
+        int endRow = nextRow + Math.min(rows.length, image.index().getRowCount() - nextRow);
+        int count = 0;
+        for (int row = nextRow; row < endRow; row++) {
+            rows[count] = row;
+            count += Bitmaps.getBit(matchedRows, row) ^ 1;
+        }
+        nextRow = endRow;
+        return count;
+    }
+}

@@ -1,0 +1,219 @@
+package dev.zaffre.broadcast;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.ValuesOperator;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanNode.BroadcastJoin;
+import dev.zaffre.plan.PlanNode.BuildImage;
+import dev.zaffre.plan.PlanNode.Scan;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Image stores on loopback transports, and a directory whose fake runner executes a build plan on its builder. */
+final class TestCluster implements AutoCloseable {
+    static final long UNLIMITED = 1L << 40;
+
+    /** One worker. The memory pool of {@code harness} is its query memory. */
+    record Worker(
+            LiveWorker identity,
+            Transport transport,
+            Metrics metrics,
+            ImageStore store,
+            OperatorHarness harness,
+            Path directory) {
+        long getMetric(String name) {
+            String prefix = "zaffre_broadcast_" + name + "_total ";
+            return new String(metrics.formatText(), UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith(prefix))
+                    .mapToLong(line -> (long) Double.parseDouble(line.substring(prefix.length())))
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        long getQueryMemory() {
+            return harness.getFragment().memory().getPool().getUsedBytes();
+        }
+
+        List<Path> listFiles() {
+            try (Stream<Path> files = Files.list(directory)) {
+                return files.toList();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        OperatorFactory createJoinFactory(BroadcastJoin node, ImageDescriptor descriptor) {
+            return store.createJoinFactory(node, descriptor, harness.getFragment());
+        }
+
+        /** Runs one task of {@code probeRows} through {@code node}. */
+        List<List<Object>> runJoin(BroadcastJoin node, ImageDescriptor descriptor, List<? extends List<?>> probeRows) {
+            OperatorFactory join = createJoinFactory(node, descriptor);
+            try {
+                return harness.run(OperatorHarness.createSource(node.input().getOutputTypes(), probeRows), join);
+            } finally {
+                join.close();
+            }
+        }
+    }
+
+    final List<Worker> workers = new ArrayList<>();
+    /** The scans of the table builds so far. */
+    final List<Scan> scans = new CopyOnWriteArrayList<>();
+    /** The results of the plans so far. */
+    final List<CompletableFuture<?>> runs = new CopyOnWriteArrayList<>();
+    /** Plans start when this completes, and fail if it does. */
+    volatile CompletableFuture<Void> runPermission = CompletableFuture.completedFuture(null);
+
+    final Transport coordinatorTransport = TestNodes.startTransport("coordinator");
+    final ImageDirectory directory;
+
+    private final Configuration configuration;
+    private final List<Worker> liveWorkers = new CopyOnWriteArrayList<>();
+    private final Map<String, Function<Scan, OperatorFactory>> scanFactoriesByVersion = new ConcurrentHashMap<>();
+
+    TestCluster(Path root, int workerCount) {
+        this(root, workerCount, 4096, UNLIMITED, Map.of());
+    }
+
+    TestCluster(Path root, int workerCount, int batchSize, long cacheLimit, Map<String, String> settings) {
+        configuration = new Configuration(settings);
+        for (int index = 0; index < workerCount; index++) {
+            String id = "worker-" + index;
+            Metrics metrics = new Metrics();
+            Transport transport = TestNodes.startTransport(id);
+            ImageStore store = new ImageStore(transport, root.resolve(id), configuration, metrics, cacheLimit);
+            LiveWorker identity = new LiveWorker(id, transport.getSelf().incarnation(), transport.getAddress());
+            workers.add(
+                    new Worker(identity, transport, metrics, store, new OperatorHarness(batchSize), root.resolve(id)));
+        }
+        liveWorkers.addAll(workers);
+        directory = createDirectory();
+    }
+
+    static void waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadlineNanos) {
+                throw new AssertionError("The condition was still false after 30 s");
+            }
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
+    }
+
+    /** Returns the directory of another coordinator. */
+    ImageDirectory createDirectory() {
+        return new ImageDirectory(
+                coordinatorTransport,
+                configuration,
+                new Metrics(),
+                this::runPlan,
+                () -> liveWorkers.stream().map(Worker::identity).toList());
+    }
+
+    void addTable(String version, Function<Scan, OperatorFactory> scanFactory) {
+        scanFactoriesByVersion.put(version, scanFactory);
+    }
+
+    ImageLease acquireLease(ImageSpec spec) {
+        return directory.acquire(List.of(spec)).orTimeout(120, TimeUnit.SECONDS).join();
+    }
+
+    ImageDescriptor acquireDescriptor(ImageSpec.TableImage spec) {
+        try (ImageLease lease = acquireLease(spec)) {
+            return lease.getDescriptors().get(spec.id());
+        }
+    }
+
+    Worker findSource(ImageDescriptor descriptor) {
+        return workers.stream()
+                .filter(worker ->
+                        worker.identity().address().equals(descriptor.index().source()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    List<Worker> listWorkersExcept(Worker excluded) {
+        return workers.stream().filter(worker -> !worker.equals(excluded)).toList();
+    }
+
+    long sumMetric(String name) {
+        return workers.stream().mapToLong(worker -> worker.getMetric(name)).sum();
+    }
+
+    /** Closes the connections of {@code worker}. The directory still lists it until {@link #removeWorker}. */
+    void killWorker(Worker worker) {
+        worker.transport().close();
+    }
+
+    void removeWorker(Worker worker) {
+        liveWorkers.remove(worker);
+    }
+
+    @Override
+    public void close() {
+        coordinatorTransport.close();
+        for (Worker worker : workers) {
+            worker.store().close();
+            worker.transport().close();
+        }
+        waitUntil(() ->
+                workers.stream().allMatch(worker -> worker.listFiles().isEmpty() && worker.getQueryMemory() == 0));
+        workers.forEach(worker -> worker.harness().close());
+    }
+
+    private CompletableFuture<List<List<Object>>> runPlan(QueryPlan plan) {
+        CompletableFuture<List<List<Object>>> result =
+                runPermission.thenApplyAsync(_ -> runBuild(plan), Thread.ofPlatform()::start);
+        runs.add(result);
+        return result;
+    }
+
+    private List<List<Object>> runBuild(QueryPlan plan) {
+        Fragment fragment = plan.fragments().get(plan.getRoot().id() - 1);
+        Worker builder = workers.stream()
+                .filter(worker -> worker.identity().id().equals(fragment.preferredNodeId()))
+                .findFirst()
+                .orElseThrow();
+        if (builder.transport().getScheduler().isShutdown()) {
+            throw new ZaffreException(
+                    ErrorCode.WORKER_LOST, "Lost " + builder.identity().id());
+        }
+        OperatorFactory source;
+        if (fragment.getSource() instanceof PlanNode.Values values) {
+            source = context -> new ValuesOperator(values, context);
+        } else {
+            Scan scan = (Scan) plan.fragments().getFirst().root();
+            scans.add(scan);
+            source = scanFactoriesByVersion.get(scan.tableVersion()).apply(scan);
+        }
+        return builder.harness().run(source, builder.store().createBuildFactory((BuildImage) fragment.root()));
+    }
+}

@@ -1,0 +1,141 @@
+package dev.zaffre.broadcast;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.SourceOperator;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.ImageSpec.QueryImage;
+import dev.zaffre.plan.ImageSpec.TableImage;
+import dev.zaffre.plan.JoinType;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanNode.BroadcastJoin;
+import dev.zaffre.plan.PlanNode.Scan;
+import dev.zaffre.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** One version of a build side. Its columns are named {@code c0}, {@code c1} and so on. */
+record TestTable(String version, List<Type> types, List<List<Object>> rows) {
+    static final String NAME = "dimension";
+    static final int IMAGE_ID = 7;
+
+    private static final int SPLIT_COUNT = 5;
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    static TestTable create(TestCluster cluster, List<Type> types, List<List<Object>> rows) {
+        TestTable table = new TestTable("version-" + LAST_ID.incrementAndGet(), types, rows);
+        cluster.addTable(table.version, table::createScanFactory);
+        return table;
+    }
+
+    /** Creates a table of a unique sparse key, a label of 40 values and a unique name. */
+    static TestTable createProducts(TestCluster cluster, int rowCount) {
+        Random random = new Random(rowCount);
+        List<List<Object>> rows = IntStream.range(0, rowCount)
+                .mapToObj(row -> List.<Object>of(random.nextLong(), "category_" + random.nextInt(40), "name " + row))
+                .toList();
+        return create(cluster, List.of(Type.BIGINT, Type.VARCHAR, Type.VARCHAR), rows);
+    }
+
+    static List<Integer> listIndexes(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+
+    /** Returns the image of every column. */
+    TableImage createSpec(List<Integer> keys) {
+        return createSpec(listIndexes(types.size()), keys);
+    }
+
+    TableImage createSpec(List<Integer> columnIndexes, List<Integer> keys) {
+        List<Column> columns = columnIndexes.stream()
+                .map(index -> new Column("c" + index, types.get(index)))
+                .toList();
+        return new TableImage(IMAGE_ID, NAME, version, columns, keys);
+    }
+
+    QueryImage createSubquerySpec(List<Integer> keys) {
+        List<List<Literal>> literals = rows.stream()
+                .map(row -> IntStream.range(0, types.size())
+                        .mapToObj(index -> Literal.of(types.get(index), row.get(index)))
+                        .toList())
+                .toList();
+        Fragment root = new Fragment(
+                0,
+                new PlanNode.Values(types, literals),
+                Fragment.Placement.ROOT,
+                new Output.Gather(null),
+                rows.size(),
+                null);
+        return new QueryImage(
+                IMAGE_ID, new QueryPlan(createSpec(keys).columns(), List.of(), List.of(root), false, 1, 1), keys);
+    }
+
+    /** Returns a join of a probe side that has only a key with the first column. It emits the image's columns alone. */
+    BroadcastJoin createJoin(JoinType joinType, Expression buildFilter) {
+        PlanNode input = new PlanNode.Values(List.of(types.getFirst()), List.of());
+        boolean emitsImage = joinType == JoinType.INNER || joinType == JoinType.LEFT;
+        return new BroadcastJoin(
+                input,
+                joinType,
+                IMAGE_ID,
+                types,
+                List.of(0),
+                buildFilter,
+                null,
+                emitsImage ? List.of() : List.of(0),
+                emitsImage ? listIndexes(types.size()) : List.of());
+    }
+
+    /** Returns the first column of each row. */
+    List<List<Object>> listKeys() {
+        return rows.stream().map(row -> row.subList(0, 1)).toList();
+    }
+
+    /** Returns a source that interleaves its splits, differently on each scan. */
+    private OperatorFactory createScanFactory(Scan scan) {
+        List<Integer> columnIndexes = scan.columns().stream()
+                .map(column -> Integer.valueOf(column.name().substring(1)))
+                .toList();
+        Random random = new Random(LAST_ID.incrementAndGet());
+        int[] nextRows = IntStream.range(0, SPLIT_COUNT).map(this::getFirstRow).toArray();
+        List<Integer> openSplits = new ArrayList<>(listIndexes(SPLIT_COUNT));
+        return context -> new SourceOperator() {
+            private final BatchBuilder builder = new BatchBuilder(scan.getOutputTypes(), context.getMemory());
+
+            @Override
+            public Batch getOutput() {
+                int split = openSplits.get(random.nextInt(openSplits.size()));
+                int maxRowCount = 1 + random.nextInt(context.getBatchSize());
+                builder.reset();
+                while (builder.getRowCount() < maxRowCount && nextRows[split] < getFirstRow(split + 1)) {
+                    builder.appendJavaRow(columnIndexes.stream()
+                            .map(rows.get(nextRows[split]++)::get)
+                            .toList());
+                }
+                if (builder.getRowCount() == 0) {
+                    openSplits.remove(Integer.valueOf(split));
+                    return null;
+                }
+                return builder.build(split);
+            }
+
+            @Override
+            public boolean isFinished() {
+                return openSplits.isEmpty();
+            }
+        };
+    }
+
+    private int getFirstRow(int split) {
+        return rows.size() * split / SPLIT_COUNT;
+    }
+}
