@@ -91,10 +91,15 @@ record LongRange(Expression operand, long minimum, long maximum, boolean negated
 
     /** Stores the passing rows among the first {@code rowCount} in {@code rows}, and returns their number. */
     int selectAll(Buffer values, int rowCount, int[] rows) {
+        // The test has a loop of its own so that it is vectorized; see journal/expression-evaluation.md.
+        for (int row = 0; row < rowCount; row++) {
+            rows[row] = (int) test(values.getLong(row));
+        }
         int selectedCount = 0;
         for (int row = 0; row < rowCount; row++) {
+            int flag = rows[row];
             rows[selectedCount] = row;
-            selectedCount += (int) test(values.getLong(row));
+            selectedCount += flag;
         }
         return selectedCount;
     }
