@@ -1,0 +1,45 @@
+package dev.zaffre.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MainTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            frobnicate                                                       | frobnicate
+            generate --output DIR --preset huge                              | --preset
+            generate --output DIR --shard 2/2                                | 0 <= I < N
+            generate --output DIR --sales-rows 0                             | sales row count
+            sql --url localhost -e 1                                         | expected http://HOST:PORT
+            sql --page-size 0 -e 1                                           | --page-size must be positive
+            cluster status --state-dir DIR                                   | No cluster was started
+            cluster start --port 0 --state-dir DIR --data DIR/missing        | is not a directory
+            cluster start --port 0 --state-dir DIR --data DIR --workers 0    | --workers must be from 1
+            cluster start --port 0 --state-dir DIR --data DIR --set a.b=1    | Unknown configuration key 'a.b'
+            cluster start --port 0 --state-dir DIR --data DIR --set node.memory=much | Invalid value 'much'
+            cluster start --port 0 --state-dir DIR --data DIR --lookup-table t       | NAME:KEY_COLUMN
+            cluster start --port 0 --state-dir DIR --data DIR --server-cpus 3-1      | range '3-1' is empty
+            bench steady                                                     | --state-dir
+            bench steady --state-dir DIR --duration soon                     | a duration such as
+            bench export --state-dir DIR --query D1                          | E1 or E2
+            """)
+    void badArgumentsGiveOneLineThatNamesTheCause(String arguments, String expectedText, @TempDir Path directory) {
+        StringWriter errorOutput = new StringWriter();
+
+        int exitCode = Main.createCommandLine()
+                .setErr(new PrintWriter(errorOutput))
+                .execute(arguments.replace("DIR", directory.toString()).split(" "));
+
+        assertThat(exitCode).isPositive();
+        assertThat(errorOutput.toString())
+                .startsWith("error: ")
+                .contains(expectedText)
+                .hasLineCount(1);
+    }
+}
