@@ -1,0 +1,172 @@
+package dev.zaffre.plan;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Formats a plan as indented text. Steps are listed in execution order, and {@code #n} is the input column at index n. */
+public final class PlanPrinter {
+    private static final String INDENT = "  ";
+    private static final Map<ScalarFunction, String> INFIX_OPERATORS = Map.ofEntries(
+            Map.entry(ScalarFunction.AND, "AND"),
+            Map.entry(ScalarFunction.OR, "OR"),
+            Map.entry(ScalarFunction.EQUAL, "="),
+            Map.entry(ScalarFunction.NOT_EQUAL, "<>"),
+            Map.entry(ScalarFunction.LESS_THAN, "<"),
+            Map.entry(ScalarFunction.LESS_THAN_OR_EQUAL, "<="),
+            Map.entry(ScalarFunction.GREATER_THAN, ">"),
+            Map.entry(ScalarFunction.GREATER_THAN_OR_EQUAL, ">="),
+            Map.entry(ScalarFunction.ADD, "+"),
+            Map.entry(ScalarFunction.SUBTRACT, "-"),
+            Map.entry(ScalarFunction.MULTIPLY, "*"),
+            Map.entry(ScalarFunction.DIVIDE, "/"));
+
+    private PlanPrinter() {}
+
+    public static String print(QueryPlan plan) {
+        StringBuilder text = new StringBuilder();
+        append(text, plan, "");
+        return text.toString();
+    }
+
+    private static void append(StringBuilder text, QueryPlan plan, String indent) {
+        for (ImageSpec image : plan.images()) {
+            text.append(indent)
+                    .append("Image ")
+                    .append(image.id())
+                    .append(" keys=")
+                    .append(image.keys());
+            switch (image) {
+                case ImageSpec.TableImage table ->
+                    text.append(" shared ")
+                            .append(table.tableName())
+                            .append(format(table.columns(), Column::name))
+                            .append('\n');
+                case ImageSpec.QueryImage query -> append(text.append(" private\n"), query.plan(), indent + INDENT);
+            }
+        }
+        for (Fragment fragment : plan.fragments()) {
+            text.append(indent)
+                    .append("Fragment ")
+                    .append(fragment.id())
+                    .append(' ')
+                    .append(fragment.placement());
+            text.append(" estimated_input_rows=")
+                    .append(fragment.estimatedInputRowCount())
+                    .append('\n');
+            fragment.listSteps()
+                    .forEach(step -> text.append(indent)
+                            .append(INDENT)
+                            .append(describe(step))
+                            .append('\n'));
+            String output = fragment.placement() == Fragment.Placement.ROOT
+                    ? "Result " + format(plan.columns(), column -> column.name() + " " + column.type())
+                    : describe(fragment.output());
+            text.append(indent).append(INDENT).append(output).append('\n');
+        }
+    }
+
+    private static String describe(Output output) {
+        return switch (output) {
+            case Output.Gather gather ->
+                gather.combiner() == null ? "Gather" : "Gather combiner=" + describe(gather.combiner());
+            case Output.Merge merge -> "Merge " + formatOrder(merge.order());
+            case Output.Hash hash -> "Hash " + hash.keys();
+            case Output.Range range -> "Range " + formatOrder(range.order());
+            case Output.Concatenate _ -> "Concatenate";
+        };
+    }
+
+    private static String describe(PlanNode step) {
+        return switch (step) {
+            case PlanNode.Scan scan -> {
+                IntFunction<String> names = index -> scan.columns().get(index).name();
+                yield "Scan " + scan.tableName() + format(scan.outputs(), names::apply)
+                        + (scan.filter() == null ? "" : " filter=" + format(scan.filter(), names));
+            }
+            case PlanNode.Values values -> "Values rows=" + values.rows().size();
+            case PlanNode.RemoteSource source -> "RemoteSource fragments=" + source.fragmentIds();
+            case PlanNode.Project project ->
+                "Project " + formatAll(project.projections()) + formatOption("filter", project.filter());
+            case PlanNode.Expand expand -> "Expand " + format(expand.projectionLists(), PlanPrinter::formatAll);
+            case PlanNode.BroadcastJoin join ->
+                "BroadcastJoin " + join.joinType() + " image=" + join.imageId() + " keys=" + join.probeKeys()
+                        + formatOption("build_filter", join.buildFilter()) + formatOption("residual", join.residual())
+                        + " outputs=" + join.probeOutputs() + join.buildOutputs();
+            case PlanNode.UnmatchedRows rows ->
+                "UnmatchedRows image=" + rows.imageId() + formatOption("build_filter", rows.buildFilter()) + " outputs="
+                        + rows.buildOutputs();
+            case PlanNode.BuildImage _ -> "BuildImage";
+            case PlanNode.LookupJoin join ->
+                "LookupJoin " + join.joinType() + " " + join.tableName() + format(join.lookupColumns(), Column::name)
+                        + " key=" + join.probeKey() + formatOption("residual", join.residual()) + " outputs="
+                        + join.probeOutputs() + join.lookupOutputs();
+            case PlanNode.Aggregate aggregate ->
+                "Aggregate " + (aggregate.partial() ? "partial " : "") + "keys=" + aggregate.keys() + " "
+                        + format(aggregate.calls(), PlanPrinter::formatCall);
+            case PlanNode.Sort sort -> "Sort " + formatOrder(sort.order()) + formatLimit(sort.limit());
+            case PlanNode.Limit limit -> "Limit offset=" + limit.offset() + formatLimit(limit.limit());
+            case PlanNode.Sample sample -> "Sample stride=" + sample.stride() + " outputs=" + sample.outputs();
+        };
+    }
+
+    private static String formatCall(AggregateCall call) {
+        return call.function() == AggregateCall.Function.COUNT_ROWS
+                ? "count(*)"
+                : call.function().name().toLowerCase(Locale.ROOT) + "(#" + call.argumentIndex() + ")";
+    }
+
+    private static String formatLimit(long limit) {
+        return limit == Long.MAX_VALUE ? "" : " limit=" + limit;
+    }
+
+    private static String formatOrder(List<SortKey> order) {
+        return format(
+                order,
+                key -> "#" + key.columnIndex() + (key.descending() ? " DESC" : "")
+                        + (key.nullsFirst() == key.descending()
+                                ? ""
+                                : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"));
+    }
+
+    private static String formatOption(String name, @Nullable Expression expression) {
+        return expression == null ? "" : " " + name + "=" + format(expression, index -> "#" + index);
+    }
+
+    private static String formatAll(List<Expression> expressions) {
+        return format(expressions, expression -> format(expression, index -> "#" + index));
+    }
+
+    private static <T> String format(List<T> elements, Function<T, String> formatter) {
+        return elements.stream().map(formatter).collect(Collectors.joining(", ", "[", "]"));
+    }
+
+    private static String format(Expression expression, IntFunction<String> columnNames) {
+        return switch (expression) {
+            case ColumnReference column -> columnNames.apply(column.index());
+            case Literal literal ->
+                switch (literal.getValue()) {
+                    case null -> "NULL";
+                    case Number _, Boolean _ -> String.valueOf(literal.text());
+                    default -> "'" + literal.text() + "'";
+                };
+            case Call call -> {
+                String operator = INFIX_OPERATORS.get(call.function());
+                yield call.arguments().stream()
+                        .map(argument -> format(argument, columnNames))
+                        .collect(Collectors.joining(
+                                operator == null ? ", " : " " + operator + " ",
+                                operator == null ? call.function().name().toLowerCase(Locale.ROOT) + "(" : "(",
+                                call.function() == ScalarFunction.CAST ? " AS " + call.type() + ")" : ")"));
+            }
+        };
+    }
+}

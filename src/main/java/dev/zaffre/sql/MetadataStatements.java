@@ -1,0 +1,87 @@
+package dev.zaffre.sql;
+
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanPrinter;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.parser.Token;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** The statements that the planner answers itself, with a plan of constant rows. */
+final class MetadataStatements {
+    private MetadataStatements() {}
+
+    /** Answers {@code SHOW TABLES}. */
+    static QueryPlan showTables(List<Token> tokens, List<TableSchema> tables) {
+        if (!tokens.get(1).is("tables")) {
+            throw unsupported("The only SHOW statement is SHOW TABLES");
+        }
+        requireEnd(tokens.get(2));
+        return createPlan(
+                List.of(
+                        new Column("table_name", Type.VARCHAR),
+                        new Column("row_count", Type.BIGINT),
+                        new Column("lookup_key", Type.VARCHAR)),
+                tables.stream()
+                        .sorted(Comparator.comparing(TableSchema::name))
+                        .map(table -> List.of(
+                                toLiteral(table.name()),
+                                toLiteral(table.rowCount()),
+                                new Literal(Type.VARCHAR, table.lookupKey())))
+                        .toList());
+    }
+
+    /** Answers {@code DESCRIBE table}. */
+    static QueryPlan describeTable(List<Token> tokens, List<TableSchema> tables) {
+        Token name = tokens.get(1);
+        if (!name.isName()) {
+            throw name.createSyntaxError();
+        }
+        requireEnd(tokens.get(2));
+        TableSchema table = tables.stream()
+                .filter(candidate -> candidate.name().equalsIgnoreCase(name.text()))
+                .findFirst()
+                .orElseThrow(() ->
+                        name.position().createError(ErrorCode.INVALID_SQL, "Table '" + name.text() + "' not found"));
+        return createPlan(
+                List.of(new Column("column_name", Type.VARCHAR), new Column("column_type", Type.VARCHAR)),
+                table.columns().stream()
+                        .map(column -> List.of(
+                                toLiteral(column.name()), toLiteral(Objects.toString(column.type(), "UNSUPPORTED"))))
+                        .toList());
+    }
+
+    /** Answers {@code EXPLAIN} with one row for each line. */
+    static QueryPlan explain(QueryPlan plan) {
+        return createPlan(
+                List.of(new Column("plan", Type.VARCHAR)),
+                PlanPrinter.print(plan)
+                        .lines()
+                        .map(line -> List.of(toLiteral(line)))
+                        .toList());
+    }
+
+    private static void requireEnd(Token token) {
+        if (token.kind() != Token.Kind.END) {
+            throw token.createSyntaxError();
+        }
+    }
+
+    private static QueryPlan createPlan(List<Column> columns, List<List<Literal>> rows) {
+        PlanNode values = new PlanNode.Values(columns.stream().map(Column::type).toList(), rows);
+        Fragment root = new Fragment(0, values, Placement.ROOT, new Output.Gather(null), rows.size(), null);
+        return new QueryPlan(columns, List.of(), List.of(root), true, rows.size(), 128);
+    }
+}

@@ -1,0 +1,104 @@
+package dev.zaffre.sql;
+
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.binder.RelationBinder;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.LogicalQuery;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.optimizer.Optimizer;
+import dev.zaffre.sql.parser.Lexer;
+import dev.zaffre.sql.parser.QueryParser;
+import dev.zaffre.sql.parser.Token;
+import dev.zaffre.sql.physical.Fragmenter;
+import dev.zaffre.sql.physical.SortStrategy;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans SQL statements into fragments. Thread-safe. */
+public final class QueryPlanner {
+    private static final Set<String> UNSUPPORTED_STATEMENTS = Set.of(
+            "insert update delete merge truncate create drop alter copy grant revoke set begin commit rollback analyze"
+                    .split(" "));
+
+    /** What is valid for as long as the catalog returns the same list of tables. */
+    private record Generation(List<TableSchema> tables, QueryParser parser, PlanCache cache) {}
+
+    private final Catalog catalog;
+    private final SortStrategy sortStrategy;
+    private final int sharedImageRowLimit;
+    private final int cacheSize;
+    private volatile @Nullable Generation latestGeneration;
+
+    public QueryPlanner(Catalog catalog, Configuration configuration) {
+        this.catalog = catalog;
+        this.sortStrategy = configuration.get(SqlSettings.SORT_STRATEGY);
+        this.sharedImageRowLimit = configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT);
+        this.cacheSize = configuration.get(SqlSettings.CACHE_SIZE);
+    }
+
+    /** Returns the plan of one statement, or throws INVALID_SQL or UNSUPPORTED. Callers may share the returned object. */
+    public QueryPlan plan(String sql) {
+        Generation generation = getGeneration();
+        QueryPlan cached = generation.cache().find(sql);
+        if (cached != null) {
+            return cached;
+        }
+        List<Token> tokens = Lexer.tokenize(sql);
+        Token first = tokens.getFirst();
+        if (first.kind() == Token.Kind.WORD && UNSUPPORTED_STATEMENTS.contains(first.text())) {
+            throw unsupported(
+                    first.text().toUpperCase(Locale.ROOT) + " statements are not supported; tables are read-only");
+        }
+        if (first.is("show")) {
+            return MetadataStatements.showTables(tokens, generation.tables());
+        }
+        if (first.is("describe")) {
+            return MetadataStatements.describeTable(tokens, generation.tables());
+        }
+        if (first.is("explain")) {
+            return MetadataStatements.explain(planQuery(tokens.subList(1, tokens.size()), generation, null));
+        }
+        return planQuery(tokens, generation, sql);
+    }
+
+    /** Loads and compiles the planner's code by planning queries over synthetic tables. It takes a few seconds. */
+    public static void warmUp() {
+        QueryPlanner planner = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
+        WarmUpWorkload.generateQueries().forEach(planner::plan);
+    }
+
+    private QueryPlan planQuery(List<Token> tokens, Generation generation, @Nullable String cacheKey) {
+        RecordingCatalog recorded = new RecordingCatalog(catalog, generation.tables());
+        ColumnRegistry columns = new ColumnRegistry();
+        UniqueKeys uniqueKeys = new UniqueKeys(recorded);
+        Estimator estimator = new Estimator(recorded, columns, sharedImageRowLimit);
+        LogicalQuery query = RelationBinder.bind(generation.parser().parse(tokens), columns, uniqueKeys);
+        Relation optimized = Optimizer.optimize(query.root(), columns, estimator, uniqueKeys);
+        QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, sortStrategy)
+                .createPlan(optimized, query.outputs(), query.names());
+        if (cacheKey != null && !query.readsClock()) {
+            generation.cache().put(cacheKey, plan, recorded);
+        }
+        return plan;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The catalog returns the same list until a table changes.
+    private Generation getGeneration() {
+        List<TableSchema> tables = catalog.listTables();
+        Generation generation = latestGeneration;
+        if (generation == null || generation.tables() != tables) {
+            generation = new Generation(tables, new QueryParser(tables), new PlanCache(cacheSize));
+            latestGeneration = generation;
+        }
+        return generation;
+    }
+}

@@ -1,0 +1,70 @@
+package dev.zaffre.sql;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Synthetic tables, and queries over them that exercise the common paths of the planner. */
+final class WarmUpWorkload implements Catalog {
+    private static final int QUERY_COUNT = 1_200;
+    private static final List<String> TEMPLATES = List.of(
+            "SELECT d.label, count(*) AS n, sum(f.price - f.id * d.price) AS total FROM fact f JOIN dimension d ON f.reference = d.id"
+                    + " WHERE f.day BETWEEN DATE '2020-01-01' AND DATE '2020-02-01' AND d.price > # GROUP BY d.label ORDER BY total DESC, 1",
+            "SELECT d.id, d.label, avg(f.price) AS mean FROM dimension d, fact f WHERE f.reference = d.id AND d.label <> 'x#'"
+                    + " GROUP BY d.id, d.label ORDER BY mean DESC LIMIT 10",
+            "SELECT f.id, d.label, r.label FROM fact f JOIN dimension d ON f.reference = d.id LEFT JOIN remote r ON f.id = r.id"
+                    + " WHERE f.day = '2020-01-01' AND f.reference = # ORDER BY f.price DESC, f.id LIMIT 100",
+            "SELECT f.reference, r.label, sum(f.price) FROM fact f JOIN remote r ON f.reference = r.id WHERE r.label LIKE '%#%'"
+                    + " GROUP BY 1, 2 ORDER BY 3 LIMIT 50000",
+            "SELECT id, price::text, CASE WHEN id IN (1, #) THEN 'a' END FROM fact WHERE day < DATE '2020-01-01' + INTERVAL '# days' ORDER BY price",
+            "WITH w AS (SELECT * FROM fact) SELECT date_trunc('month', day), count(DISTINCT label) FROM w"
+                    + " WHERE EXISTS (SELECT 1 FROM dimension d WHERE d.id = w.reference) AND price > (SELECT max(price) - # FROM dimension) GROUP BY 1");
+
+    private final List<TableSchema> tables = List.of(
+            createTable("fact", 100_000_000, null),
+            createTable("dimension", 1_000_000, null),
+            createTable("remote", 1_000_000, "id"));
+
+    static Stream<String> generateQueries() {
+        return IntStream.range(0, QUERY_COUNT)
+                .mapToObj(index -> TEMPLATES.get(index % TEMPLATES.size()).replace("#", Integer.toString(index)));
+    }
+
+    private static TableSchema createTable(String name, long rowCount, @Nullable String lookupKey) {
+        List<TableColumn> columns = List.of(
+                new TableColumn("id", Type.BIGINT, rowCount, 8, null, null),
+                new TableColumn("reference", Type.BIGINT, 1_000_000, 8, null, null),
+                new TableColumn("label", Type.VARCHAR, 100, 12, null, null),
+                new TableColumn("price", Type.decimal(12, 2), 10_000, 8, null, null),
+                new TableColumn(
+                        "day",
+                        Type.DATE,
+                        366,
+                        4,
+                        new Literal(Type.DATE, "2020-01-01"),
+                        new Literal(Type.DATE, "2020-12-31")));
+        return new TableSchema(name, name, columns, rowCount, lookupKey);
+    }
+
+    @Override
+    public List<TableSchema> listTables() {
+        return tables;
+    }
+
+    @Override
+    public long countCandidateRows(PlanNode.Scan scan) {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
+        return columnNames.contains("id");
+    }
+}

@@ -1,0 +1,108 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Types;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+
+/** The result types of arithmetic. Sums and products of exact numbers are exact. */
+final class Arithmetic {
+    private static final int MIN_QUOTIENT_SCALE = 10;
+
+    private Arithmetic() {}
+
+    static Expression bind(ScalarFunction operator, Expression left, Expression right) {
+        if (Types.isTemporal(left.type()) || Types.isTemporal(right.type())) {
+            return bindDateArithmetic(operator, left, right);
+        }
+        Expression first =
+                Coercions.requireNumber(Coercions.isUntyped(right) ? left : Coercions.adapt(left, right.type()));
+        List<Expression> operands =
+                Coercions.makeCompatible(first, Coercions.requireNumber(Coercions.adapt(right, first.type())));
+        boolean isDecimal = operands.stream().anyMatch(operand -> operand.type().kind() == Type.Kind.DECIMAL);
+        Type type = isDecimal
+                ? deriveDecimalType(operator, measure(operands.getFirst()), measure(operands.getLast()))
+                : Coercions.findCommonType(operands);
+        return call(operator, type, operands);
+    }
+
+    /** Returns the type of an average or a quotient of exact numbers. */
+    static Type createQuotientType(int integerDigitCount, int dividendScale) {
+        return Types.createDecimal(integerDigitCount, Math.max(MIN_QUOTIENT_SCALE, dividendScale));
+    }
+
+    /** Binds ROUND or TRUNCATE. A constant {@code digitCount} becomes the scale of a decimal result. */
+    static Expression bindRounding(ScalarFunction function, Expression number, Expression digitCount) {
+        Type type = number.type();
+        if (type.kind() != Type.Kind.DECIMAL) {
+            Expression operand = type.isInteger() ? number : cast(number, Type.DOUBLE);
+            return call(function, operand.type(), operand, digitCount);
+        }
+        int scale = digitCount instanceof Literal literal && literal.getValue() instanceof Long count
+                ? Math.clamp(count, 0, type.scale())
+                : type.scale();
+        return call(function, Types.createDecimal(Types.countIntegerDigits(type) + 1, scale), number, digitCount);
+    }
+
+    /** Binds FLOOR or CEILING. */
+    static Expression bindIntegerPart(ScalarFunction function, Expression number) {
+        if (Types.isApproximate(number.type())) {
+            return call(function, Type.DOUBLE, cast(number, Type.DOUBLE));
+        }
+        return number.type().isInteger()
+                ? number
+                : call(function, Types.createDecimal(Types.countIntegerDigits(number.type()) + 1, 0), number);
+    }
+
+    private static Type deriveDecimalType(ScalarFunction operator, Type left, Type right) {
+        int leftDigitCount = Types.countIntegerDigits(left);
+        int rightDigitCount = Types.countIntegerDigits(right);
+        int widerScale = Math.max(left.scale(), right.scale());
+        return switch (operator) {
+            case MULTIPLY -> Types.createDecimal(leftDigitCount + rightDigitCount, left.scale() + right.scale());
+            case DIVIDE -> createQuotientType(leftDigitCount + right.scale(), left.scale());
+            case MODULO -> Types.createDecimal(Math.min(leftDigitCount, rightDigitCount), widerScale);
+            default -> Types.createDecimal(Math.max(leftDigitCount, rightDigitCount) + 1, widerScale);
+        };
+    }
+
+    /** Returns the narrowest type of an exact operand, so that results stay within 64 bits where they can. */
+    private static Type measure(Expression operand) {
+        return operand instanceof Literal literal && literal.getValue() instanceof Long value
+                ? Type.decimal(BigDecimal.valueOf(value).precision(), 0)
+                : operand.type();
+    }
+
+    private static Expression bindDateArithmetic(ScalarFunction operator, Expression left, Expression right) {
+        if (operator == ScalarFunction.ADD && !Types.isTemporal(left.type())) {
+            return bindDateArithmetic(operator, right, left);
+        }
+        boolean subtracts = operator == ScalarFunction.SUBTRACT;
+        Expression first = Coercions.adapt(left, right.type());
+        Expression second = Coercions.adapt(right, subtracts ? first.type() : Type.INTEGER);
+        if (first.type().equals(Type.DATE)
+                && second.type().isInteger()
+                && (subtracts || operator == ScalarFunction.ADD)) {
+            Expression dayCount =
+                    subtracts ? call(ScalarFunction.NEGATE, Type.BIGINT, cast(second, Type.BIGINT)) : second;
+            return call(ScalarFunction.ADD_DAYS, Type.DATE, first, dayCount);
+        }
+        if (subtracts && first.type().equals(Type.DATE) && second.type().equals(Type.DATE)) {
+            return call(ScalarFunction.TIME_DIFFERENCE, Type.INTEGER, first, second);
+        }
+        if (subtracts && Types.isTemporal(first.type()) && Types.isTemporal(second.type())) {
+            throw unsupported("A difference of timestamps is supported only as EXTRACT(EPOCH FROM a - b)");
+        }
+        throw invalid(
+                "Cannot " + operator.name().toLowerCase(Locale.ROOT) + " " + first.type() + " and " + second.type());
+    }
+}

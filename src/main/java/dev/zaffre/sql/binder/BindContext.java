@@ -1,0 +1,65 @@
+package dev.zaffre.sql.binder;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.parser.Position;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the binders of one query share. */
+final class BindContext {
+    final ColumnRegistry columns;
+    final UniqueKeys uniqueKeys;
+    /** The outer value of each dynamic parameter of a subquery. */
+    final Map<Integer, Expression> parameters = new HashMap<>();
+    /** For the two columns of a USING pair, the one that is never NULL unless the other is. */
+    final Map<Set<Expression>, Expression> mergedColumns = new HashMap<>();
+
+    private @Nullable LocalDateTime startTime;
+
+    BindContext(ColumnRegistry columns, UniqueKeys uniqueKeys) {
+        this.columns = columns;
+        this.uniqueKeys = uniqueKeys;
+    }
+
+    /** Returns the time in UTC, which is the same throughout the query. */
+    Literal readClock() {
+        if (startTime == null) {
+            startTime = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS);
+        }
+        return Literal.of(Type.TIMESTAMP, startTime);
+    }
+
+    boolean hasReadClock() {
+        return startTime != null;
+    }
+
+    /** Returns {@code column}, or throws UNSUPPORTED if it is a table's column without a SQL type. */
+    ColumnReference requireSupported(ColumnReference column) {
+        ColumnRegistry.Origin origin = columns.findOrigin(column);
+        if (origin != null) {
+            ColumnRegistry.describe(origin.table(), origin.column());
+        }
+        return column;
+    }
+
+    /** Runs {@code step}, and adds {@code position} to the message of its error. */
+    static <T> T locateErrors(Position position, Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (ZaffreException e) {
+            throw position.createError(e.getCode(), e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.TypeName;
+import java.util.List;
+
+/** Explicit casts, with PostgreSQL's type names. */
+final class Casts {
+    /** The scale of a NUMERIC without parameters whose operand is not exact. */
+    private static final int DEFAULT_SCALE = 12;
+
+    private Casts() {}
+
+    static Expression bind(Expression value, TypeName target) {
+        Type type = resolveType(target, value);
+        if (!Coercions.isUntyped(value) && !isCastable(value.type(), type)) {
+            throw invalid("Cannot cast " + value.type() + " to " + type);
+        }
+        Expression result = cast(value, type);
+        if (type.equals(Type.VARCHAR) && !target.parameters().isEmpty()) {
+            return call(
+                    ScalarFunction.LEFT,
+                    type,
+                    result,
+                    toLiteral(target.parameters().getFirst()));
+        }
+        return result;
+    }
+
+    private static Type resolveType(TypeName target, Expression value) {
+        return switch (target.name()) {
+            case "boolean", "bool" -> Type.BOOLEAN;
+            case "tinyint" -> Type.TINYINT;
+            case "smallint", "int2" -> Type.SMALLINT;
+            case "integer", "int", "int4" -> Type.INTEGER;
+            case "bigint", "int8" -> Type.BIGINT;
+            case "real", "float4" -> Type.REAL;
+            case "double", "float8" -> Type.DOUBLE;
+            case "float" -> target.parameters().stream().anyMatch(bitCount -> bitCount <= 24) ? Type.REAL : Type.DOUBLE;
+            case "decimal", "numeric", "dec" -> resolveDecimal(target.parameters(), value);
+            case "varchar", "text", "string", "char", "character" -> Type.VARCHAR;
+            case "varbinary", "bytea", "blob" -> Type.VARBINARY;
+            case "date" -> Type.DATE;
+            case "timestamp", "datetime" -> Type.TIMESTAMP;
+            case "interval" -> throw Interval.createMisuseError();
+            case "time", "timestamptz", "json", "jsonb", "uuid" ->
+                throw unsupported("The type " + target.name() + " is not supported");
+            default -> throw invalid("Unknown type '" + target.name() + "'");
+        };
+    }
+
+    private static Type resolveDecimal(List<Integer> parameters, Expression value) {
+        if (parameters.isEmpty()) {
+            Type source = value instanceof Literal literal
+                            && String.valueOf(literal.text()).matches("[+-]?\\d{1,19}(\\.\\d{1,19})?")
+                    ? Coercions.adapt(value, Type.INTEGER).type()
+                    : value.type();
+            return Types.isExact(source)
+                    ? Types.createDecimal(Types.countIntegerDigits(source), source.scale())
+                    : Type.decimal(Type.MAX_PRECISION, DEFAULT_SCALE);
+        }
+        int precision = parameters.getFirst();
+        int scale = parameters.size() > 1 ? parameters.get(1) : 0;
+        if (precision < 1 || precision > Type.MAX_PRECISION || scale > precision || parameters.size() > 2) {
+            throw invalid("Invalid type DECIMAL(" + precision + "," + scale + "): the precision must be from 1 to "
+                    + Type.MAX_PRECISION + " and at least the scale");
+        }
+        return Type.decimal(precision, scale);
+    }
+
+    private static boolean isCastable(Type source, Type target) {
+        return source.equals(Type.VARCHAR)
+                || target.equals(Type.VARCHAR)
+                || Types.findCommonType(source, target) != null
+                || (source.equals(Type.BOOLEAN) && target.isInteger())
+                || (source.isInteger() && target.equals(Type.BOOLEAN));
+    }
+}

@@ -1,0 +1,176 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.reads;
+import static dev.zaffre.sql.logical.Scalars.test;
+
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Decomposition;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Aggregation;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.OrderKey;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relations;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins an outer relation with a subquery that reads its columns. Correlated predicates move up into the join condition
+ * where they can; what remains correlated is evaluated once for each distinct outer value, by {@link DomainJoin}.
+ */
+final class Decorrelator {
+    /** A relation, and the correlated conjuncts that have been removed from it. */
+    private record Separated(Relation relation, List<Expression> conjuncts) {}
+
+    private final ColumnRegistry columns;
+    private final BitSet outerIds;
+    private Relation outer;
+
+    Decorrelator(ColumnRegistry columns, Relation outer) {
+        this.columns = columns;
+        this.outer = outer;
+        this.outerIds = Relations.findOutputs(outer);
+    }
+
+    /** Returns the ids of the columns that {@code relation} reads from enclosing queries. */
+    static BitSet findFreeIds(Relation relation) {
+        BitSet freeIds = Relations.findIds(Relations.listExpressions(relation));
+        List<Relation> inputs = Relations.listInputs(relation);
+        inputs.forEach(input -> freeIds.andNot(Relations.findOutputs(input)));
+        inputs.forEach(input -> freeIds.or(findFreeIds(input)));
+        return freeIds;
+    }
+
+    boolean isCorrelated(Relation query) {
+        return findFreeIds(query).intersects(outerIds);
+    }
+
+    /** Joins each outer row with the rows that {@code query} has for it, without the columns computed at its top. */
+    Join join(JoinKind kind, Relation query, @Nullable ColumnReference mark) {
+        Decomposition parts = Decomposition.of(query);
+        Separated separated = pullUp(Relations.filter(parts.base(), parts.conjuncts()));
+        if (!isCorrelated(separated.relation())) {
+            return new Join(kind, outer, separated.relation(), separated.conjuncts(), mark);
+        }
+        DomainJoin bound = bindToDomain(separated.relation());
+        return new Join(
+                kind, outer, bound.relation(), concatenate(bound.matchOuterRows(), separated.conjuncts()), mark);
+    }
+
+    /** Adds the results of {@code aggregate}, which has no keys, to each outer row. */
+    Relation joinGlobalAggregate(Aggregate aggregate) {
+        if (!isCorrelated(aggregate)) {
+            return new Join(JoinKind.INNER, outer, aggregate, List.of());
+        }
+        Separated grouped = groupByCorrelation(aggregate);
+        if (grouped == null) {
+            return joinGroups(bindToDomain(aggregate.input()), aggregate.aggregations());
+        }
+        return DomainJoin.joinGroups(columns, outer, (Aggregate) grouped.relation(), grouped.conjuncts());
+    }
+
+    /** Adds {@code aggregations} of the rows of {@code bound} to each outer row. */
+    Relation joinGroups(DomainJoin bound, Map<ColumnReference, Aggregation> aggregations) {
+        return DomainJoin.joinGroups(
+                columns,
+                outer,
+                new Aggregate(bound.relation(), bound.listColumns(), aggregations),
+                bound.matchOuterRows());
+    }
+
+    /** Evaluates {@code query} for each distinct combination of the outer values that it reads. */
+    DomainJoin bindToDomain(Relation query) {
+        outer = makeRepeatable(outer);
+        return DomainJoin.create(
+                columns, outer, columns.list(Relations.intersect(findFreeIds(query), outerIds)), query);
+    }
+
+    /** Removes the choices that could make two evaluations of {@code relation} differ. */
+    private Relation makeRepeatable(Relation relation) {
+        Relation copy = Relations.mapInputs(relation, this::makeRepeatable);
+        if (!(copy instanceof Sort sort) || !sort.dropsRows()) {
+            return copy;
+        }
+        BitSet unorderedIds =
+                Relations.subtract(Relations.findOutputs(sort), Relations.findIds(Relations.listExpressions(sort)));
+        List<OrderKey> tieBreakers = columns.list(unorderedIds).stream()
+                .filter(column -> !(columns.findOrigin(column) instanceof ColumnRegistry.Origin origin)
+                        || origin.column().type() != null)
+                .map(column -> new OrderKey(column, false, false))
+                .toList();
+        return new Sort(sort.input(), concatenate(sort.order(), tieBreakers), sort.offset(), sort.limit());
+    }
+
+    private Separated pullUp(Relation relation) {
+        return switch (relation) {
+            case Filter filter -> {
+                Separated input = pullUp(filter.input());
+                List<Expression> remaining = new ArrayList<>(filter.conjuncts());
+                List<Expression> correlated = extractCorrelated(remaining);
+                yield new Separated(
+                        Relations.filter(input.relation(), remaining), concatenate(input.conjuncts(), correlated));
+            }
+            case Extend extend -> {
+                Separated input = pullUp(extend.input());
+                yield new Separated(new Extend(input.relation(), extend.assignments()), input.conjuncts());
+            }
+            case Join join when join.kind() != JoinKind.FULL -> pullUpFromJoin(join);
+            case Aggregate aggregate
+            when !aggregate.keys().isEmpty() && groupByCorrelation(aggregate) instanceof Separated grouped -> grouped;
+            default -> new Separated(relation, List.of());
+        };
+    }
+
+    private Separated pullUpFromJoin(Join join) {
+        Separated left = pullUp(join.left());
+        if (join.kind() != JoinKind.INNER) {
+            return new Separated(join.withInputs(left.relation(), join.right()), left.conjuncts());
+        }
+        Separated right = pullUp(join.right());
+        List<Expression> conditions = new ArrayList<>(join.conditions());
+        List<Expression> correlated = extractCorrelated(conditions);
+        return new Separated(
+                new Join(JoinKind.INNER, left.relation(), right.relation(), conditions),
+                concatenate(concatenate(left.conjuncts(), right.conjuncts()), correlated));
+    }
+
+    /** Turns the inner sides of correlated equalities into group keys; absent if there is any other correlation. */
+    private @Nullable Separated groupByCorrelation(Aggregate aggregate) {
+        Separated input = pullUp(aggregate.input());
+        BitSet innerIds = Relations.findOutputs(input.relation());
+        Set<ColumnReference> keys = new LinkedHashSet<>(aggregate.keys());
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        List<Expression> conditions = new ArrayList<>();
+        for (Expression conjunct : input.conjuncts()) {
+            JoinKey key = JoinKey.match(conjunct, innerIds);
+            if (key == null) {
+                return null;
+            }
+            ColumnReference groupKey = columns.assign(key.right(), assignments);
+            keys.add(groupKey);
+            conditions.add(test(((Call) conjunct).function(), key.left(), groupKey));
+        }
+        Aggregate grouped = new Aggregate(
+                Relations.extend(input.relation(), assignments), List.copyOf(keys), aggregate.aggregations());
+        return isCorrelated(grouped) ? null : new Separated(grouped, conditions);
+    }
+
+    private List<Expression> extractCorrelated(List<Expression> conjuncts) {
+        return Relations.extract(conjuncts, conjunct -> reads(conjunct, outerIds));
+    }
+}

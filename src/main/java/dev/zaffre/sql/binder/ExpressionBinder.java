@@ -1,0 +1,266 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Scalars.FALSE;
+import static dev.zaffre.sql.logical.Scalars.TRUE;
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.not;
+import static dev.zaffre.sql.logical.Scalars.or;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexDynamicParam;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
+import org.jspecify.annotations.Nullable;
+
+/** Types the expressions of one Calcite node. Subqueries become joins on top of the node's inputs. */
+final class ExpressionBinder {
+    private static final Pattern QUANTIFIED_COMPARISON = Pattern.compile("([<=>]+) (some|all)");
+
+    private final BindContext context;
+    private final List<ColumnReference> fields;
+    private final SubqueryBinder subqueries;
+
+    /** Creates a binder for expressions over {@code fields}, which come from {@code inputs}. */
+    ExpressionBinder(BindContext context, List<ColumnReference> fields, List<Relation> inputs) {
+        this.context = context;
+        this.fields = fields;
+        this.subqueries = new SubqueryBinder(context, inputs);
+    }
+
+    /** Returns the input at {@code index}, joined with the subqueries that have been bound so far. */
+    Relation getInput(int index) {
+        return subqueries.getInput(index);
+    }
+
+    /** Returns the operands of the ANDs at the top of {@code condition}. */
+    static List<RexNode> splitCondition(RexNode condition) {
+        return hasName(condition, "condition") || hasName(condition, "and") || condition.isA(SqlKind.AND)
+                ? getOperands(condition).stream()
+                        .flatMap(operand -> splitCondition(operand).stream())
+                        .toList()
+                : List.of(condition);
+    }
+
+    static boolean containsSubquery(RexNode node) {
+        return findOperation(node) instanceof Operation.Subquery
+                || getOperands(node).stream().anyMatch(ExpressionBinder::containsSubquery);
+    }
+
+    List<Expression> bindConjuncts(List<RexNode> conjuncts, @Nullable Position position) {
+        List<Expression> values = bindAll(conjuncts);
+        Supplier<List<Expression>> conjunction = () -> Scalars.toConjuncts(Operators.bind("and", values));
+        return position == null ? conjunction.get() : BindContext.locateErrors(position, conjunction);
+    }
+
+    static @Nullable Position findPosition(RexNode node) {
+        return findOperation(node) instanceof Operation.Named named ? named.position() : null;
+    }
+
+    Expression bind(RexNode node) {
+        return switch (node) {
+            case RexInputRef field -> context.requireSupported(fields.get(field.getIndex()));
+            case RexDynamicParam parameter -> requireNonNull(context.parameters.get(parameter.getIndex()));
+            case RexLiteral literal -> literal.isAlwaysTrue() ? TRUE : FALSE;
+            case RexCall call -> Scalars.checkSize(bindCall(call));
+            default -> throw unsupported("LATERAL references and nested fields are not supported");
+        };
+    }
+
+    private Expression bindCall(RexCall call) {
+        return switch (findOperation(call)) {
+            case Operation.Constant constant -> constant.literal();
+            case Operation.Cast conversion -> {
+                Expression value = bind(call.getOperands().getFirst());
+                yield BindContext.locateErrors(conversion.position(), () -> Casts.bind(value, conversion.target()));
+            }
+            case Operation.Subquery subquery -> {
+                BoundRelation query = bindSubquery(call);
+                yield BindContext.locateErrors(subquery.position(), () -> subqueries.bindScalar(query));
+            }
+            case Operation.Named named -> BindContext.locateErrors(named.position(), prepare(named.name(), call));
+            case null -> bindUsingOperator(call);
+        };
+    }
+
+    /** Binds the operands of {@code call}, whose errors have their own positions, and returns the rest of the work. */
+    private Supplier<Expression> prepare(String name, RexCall call) {
+        List<RexNode> operands = call.getOperands();
+        Matcher quantified = QUANTIFIED_COMPARISON.matcher(name);
+        boolean endsWithSubquery =
+                !operands.isEmpty() && findOperation(operands.getLast()) instanceof Operation.Subquery;
+        if (endsWithSubquery && name.equals("exists")) {
+            BoundRelation query = bindSubquery(operands.getLast());
+            return () -> subqueries.bindExists(query.relation());
+        }
+        if (endsWithSubquery && operands.size() == 2 && quantified.matches()) {
+            List<Expression> row = bindRow(operands.getFirst());
+            BoundRelation query = bindSubquery(operands.getLast());
+            return () -> subqueries.bindQuantified(
+                    row, quantified.group(1), quantified.group(2).equals("all"), query);
+        }
+        if (!operands.isEmpty() && hasName(operands.getFirst(), "row")) {
+            List<List<Expression>> rows = operands.stream().map(this::bindRow).toList();
+            return () -> compareRows(name, rows);
+        }
+        if (operands.size() == 2 && name.matches("[+-]") && operands.stream().anyMatch(ExpressionBinder::isInterval)) {
+            return prepareIntervalArithmetic(name, operands);
+        }
+        if (name.matches("extract|date_part") && operands.size() == 2 && hasName(operands.getLast(), "-")) {
+            return prepareFieldOfDifference(name, operands);
+        }
+        List<Expression> values = bindAll(operands);
+        return () -> switch (name) {
+            case "condition" -> Operators.toBoolean(values.getFirst());
+            case "now", "current_timestamp", "localtimestamp" -> context.readClock();
+            case "current_date" -> cast(context.readClock(), Type.DATE);
+            case "row" -> throw unsupported("Row values are supported only in comparisons and IN");
+            default -> Operators.bind(name, values);
+        };
+    }
+
+    private static Expression compareRows(String name, List<List<Expression>> rows) {
+        if (Operators.isComparison(name)) {
+            return Operators.compareRows(name, rows.getFirst(), rows.getLast());
+        }
+        if (!name.matches("(not )?in")) {
+            throw unsupported("The operator " + name + " is not supported for row values");
+        }
+        Expression isMember = or(rows.stream()
+                .skip(1)
+                .map(row -> Operators.compareRows("=", rows.getFirst(), row))
+                .toList());
+        return name.equals("in") ? isMember : not(isMember);
+    }
+
+    private Supplier<Expression> prepareIntervalArithmetic(String operator, List<RexNode> operands) {
+        boolean intervalIsLast = isInterval(operands.getLast());
+        Interval interval = bindInterval(intervalIsLast ? operands.getLast() : operands.getFirst());
+        Expression time = bind(intervalIsLast ? operands.getFirst() : operands.getLast());
+        return () -> {
+            if (operator.equals("-") && !intervalIsLast) {
+                throw invalid("Cannot subtract " + time.type() + " from an interval");
+            }
+            return (operator.equals("-") ? interval.negate() : interval).addTo(time);
+        };
+    }
+
+    private Supplier<Expression> prepareFieldOfDifference(String name, List<RexNode> operands) {
+        List<RexNode> terms = getOperands(operands.getLast());
+        Expression field = bind(operands.getFirst());
+        if (field.equals(toLiteral("epoch")) && terms.stream().noneMatch(ExpressionBinder::isInterval)) {
+            List<Expression> times = bindAll(terms);
+            if (times.size() == 2 && times.stream().allMatch(time -> Types.isTemporal(time.type()))) {
+                Expression microseconds = call(
+                        ScalarFunction.TIME_DIFFERENCE,
+                        Type.BIGINT,
+                        cast(times.getFirst(), Type.TIMESTAMP),
+                        cast(times.getLast(), Type.TIMESTAMP));
+                return () -> call(ScalarFunction.DIVIDE, Type.decimal(19, 6), microseconds, toLiteral(1_000_000));
+            }
+        }
+        Expression time = bind(operands.getLast());
+        return () -> Functions.bind(name, List.of(field, time));
+    }
+
+    private static boolean isInterval(RexNode node) {
+        List<RexNode> operands = getOperands(node);
+        return switch (findOperation(node)) {
+            case Operation.Cast conversion -> conversion.target().name().equals("interval");
+            case Operation.Named named
+            when named.name().equals("*") -> operands.stream().anyMatch(ExpressionBinder::isInterval);
+            case Operation.Named named ->
+                named.name().matches("[+-]") && operands.stream().allMatch(ExpressionBinder::isInterval);
+            case null, default -> false;
+        };
+    }
+
+    private Interval bindInterval(RexNode node) {
+        List<RexNode> operands = getOperands(node);
+        if (findOperation(node) instanceof Operation.Cast conversion) {
+            Expression text = bind(operands.getFirst());
+            return BindContext.locateErrors(conversion.position(), () -> {
+                if (text instanceof Literal literal && literal.getValue() instanceof String value) {
+                    return Interval.parse(value);
+                }
+                throw Interval.createMisuseError();
+            });
+        }
+        if (hasName(node, "*")) {
+            List<RexNode> factors = isInterval(operands.getFirst()) ? operands : operands.reversed();
+            return bindInterval(factors.getFirst()).multiply(bind(factors.getLast()));
+        }
+        Interval last = bindInterval(operands.getLast());
+        Interval term = hasName(node, "-") ? last.negate() : last;
+        return operands.size() == 1 ? term : bindInterval(operands.getFirst()).add(term);
+    }
+
+    /** Binds an operator that Calcite has added for USING or NATURAL. */
+    private Expression bindUsingOperator(RexCall call) {
+        List<Expression> operands = bindAll(call.getOperands());
+        if (call.isA(SqlKind.COALESCE)) {
+            Expression merged = context.mergedColumns.get(Set.copyOf(operands));
+            if (merged != null) {
+                return cast(merged, Coercions.findCommonType(operands));
+            }
+        }
+        return Operators.bind(call.getOperator().getName().toLowerCase(Locale.ROOT), operands);
+    }
+
+    private BoundRelation bindSubquery(RexNode node) {
+        Operation.Subquery subquery = (Operation.Subquery) requireNonNull(findOperation(node));
+        List<Expression> arguments = bindAll(getOperands(node));
+        for (int i = 0; i < arguments.size(); i++) {
+            context.parameters.put(subquery.parameterIndexes().get(i), arguments.get(i));
+        }
+        return new RelationBinder(context).bindRoot(subquery.query()).removeOrder();
+    }
+
+    private List<Expression> bindRow(RexNode node) {
+        return bindAll(hasName(node, "row") ? getOperands(node) : List.of(node));
+    }
+
+    private List<Expression> bindAll(List<RexNode> nodes) {
+        List<Expression> values = new ArrayList<>();
+        for (RexNode node : nodes) {
+            values.add(bind(node));
+        }
+        return values;
+    }
+
+    private static boolean hasName(RexNode node, String name) {
+        return findOperation(node) instanceof Operation.Named named
+                && named.name().equals(name);
+    }
+
+    private static @Nullable Operation findOperation(RexNode node) {
+        return node instanceof RexCall call ? Operation.find(call.getOperator()) : null;
+    }
+
+    private static List<RexNode> getOperands(RexNode node) {
+        return node instanceof RexCall call ? call.getOperands() : List.of();
+    }
+}

@@ -1,0 +1,259 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.columnar.Type.BIGINT;
+import static dev.zaffre.columnar.Type.BOOLEAN;
+import static dev.zaffre.columnar.Type.DOUBLE;
+import static dev.zaffre.columnar.Type.INTEGER;
+import static dev.zaffre.columnar.Type.VARCHAR;
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.choose;
+import static dev.zaffre.sql.logical.Scalars.coalesce;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Types;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** The scalar functions that SQL can call by name. */
+final class Functions {
+    private static final int ANY_COUNT = Integer.MAX_VALUE;
+    private static final Literal SPACE = toLiteral(" ");
+    private static final Literal EMPTY = toLiteral("");
+
+    /** How a function with between {@code minCount} and {@code maxCount} arguments is bound. */
+    private record Definition(int minCount, int maxCount, Function<List<Expression>, Expression> binder) {}
+
+    private static final Map<String, Definition> DEFINITIONS = new HashMap<>();
+
+    static {
+        defineConditionalFunctions();
+        defineNumericFunctions();
+        defineStringFunctions();
+        defineTimeFunctions();
+    }
+
+    private Functions() {}
+
+    static Expression bind(String name, List<Expression> arguments) {
+        Definition definition = DEFINITIONS.get(name);
+        if (definition == null) {
+            throw invalid("Unknown function '" + name + "'");
+        }
+        if (arguments.size() < definition.minCount() || arguments.size() > definition.maxCount()) {
+            throw invalid("The function " + name + " does not take " + arguments.size() + " arguments");
+        }
+        return definition.binder().apply(arguments);
+    }
+
+    /** Returns {@code value} as a DATE or TIMESTAMP, or throws INVALID_SQL if it is neither. */
+    static Expression requireTime(Expression value) {
+        return value.type().equals(Type.DATE) ? value : Coercions.coerce(value, Type.TIMESTAMP);
+    }
+
+    private static void defineConditionalFunctions() {
+        define("coalesce ifnull", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.COALESCE, arguments));
+        define("greatest", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.GREATEST, arguments));
+        define("least", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.LEAST, arguments));
+        define("nullif", 2, 2, arguments -> {
+            Expression value =
+                    Coercions.adapt(arguments.getFirst(), arguments.getLast().type());
+            return choose(Operators.bind("=", arguments), new Literal(value.type(), null), value);
+        });
+    }
+
+    private static void defineNumericFunctions() {
+        defineOnNumber("abs", number -> call(ScalarFunction.ABS, number.type(), number));
+        defineOnNumber(
+                "sign",
+                number -> call(ScalarFunction.SIGN, Types.isExact(number.type()) ? INTEGER : number.type(), number));
+        defineOnNumber("floor", number -> Arithmetic.bindIntegerPart(ScalarFunction.FLOOR, number));
+        defineOnNumber("ceil ceiling", number -> Arithmetic.bindIntegerPart(ScalarFunction.CEILING, number));
+        defineOnNumber("degrees", number -> scale(number, 180 / Math.PI));
+        defineOnNumber("radians", number -> scale(number, Math.PI / 180));
+        define("round", 1, 2, arguments -> bindRounding(ScalarFunction.ROUND, arguments));
+        define("trunc truncate", 1, 2, arguments -> bindRounding(ScalarFunction.TRUNCATE, arguments));
+        define("mod", 2, 2, arguments -> Operators.bind("%", arguments));
+        define("pi", 0, 0, _ -> Literal.of(DOUBLE, Math.PI));
+        define("log", 1, 2, arguments -> arguments.size() == 1 ? bind("log10", arguments) : bindLogarithm(arguments));
+        defineOnNumber("log2", number -> bindLogarithm(List.of(toLiteral(2), number)));
+        defineFixed("power pow", ScalarFunction.POWER, DOUBLE, DOUBLE, DOUBLE);
+        defineFixed("atan2", ScalarFunction.ATAN2, DOUBLE, DOUBLE, DOUBLE);
+        for (ScalarFunction function : EnumSet.range(ScalarFunction.SQRT, ScalarFunction.ATAN)) {
+            defineFixed(function.name().toLowerCase(Locale.ROOT), function, DOUBLE, DOUBLE);
+        }
+    }
+
+    private static void defineStringFunctions() {
+        define("length char_length character_length", 1, 1, arguments -> measure(ScalarFunction.LENGTH, arguments));
+        define("octet_length", 1, 1, arguments -> measure(ScalarFunction.OCTET_LENGTH, arguments));
+        defineFixed("upper", ScalarFunction.UPPER, VARCHAR, VARCHAR);
+        defineFixed("lower", ScalarFunction.LOWER, VARCHAR, VARCHAR);
+        defineFixed("initcap", ScalarFunction.INITCAP, VARCHAR, VARCHAR);
+        defineFixed("reverse", ScalarFunction.REVERSE, VARCHAR, VARCHAR);
+        defineFixed("left", ScalarFunction.LEFT, VARCHAR, VARCHAR, BIGINT);
+        defineFixed("right", ScalarFunction.RIGHT, VARCHAR, VARCHAR, BIGINT);
+        defineFixed("repeat", ScalarFunction.REPEAT, VARCHAR, VARCHAR, BIGINT);
+        defineFixed("replace", ScalarFunction.REPLACE, VARCHAR, VARCHAR, VARCHAR, VARCHAR);
+        defineFixed("split_part", ScalarFunction.SPLIT_PART, VARCHAR, VARCHAR, VARCHAR, BIGINT);
+        defineFixed("strpos", ScalarFunction.POSITION, INTEGER, VARCHAR, VARCHAR);
+        defineFixed("starts_with", ScalarFunction.STARTS_WITH, BOOLEAN, VARCHAR, VARCHAR);
+        defineFixed("ends_with", ScalarFunction.ENDS_WITH, BOOLEAN, VARCHAR, VARCHAR);
+        defineFixed("ascii", ScalarFunction.ASCII, INTEGER, VARCHAR);
+        defineFixed("chr", ScalarFunction.CHR, VARCHAR, BIGINT);
+        define("position", 2, 2, arguments -> bind("strpos", arguments.reversed()));
+        define(
+                "substring substr",
+                2,
+                3,
+                arguments -> callCoerced(ScalarFunction.SUBSTRING, VARCHAR, arguments, VARCHAR, BIGINT, BIGINT));
+        define("lpad", 2, 3, arguments -> bindPadding(ScalarFunction.LEFT_PAD, arguments));
+        define("rpad", 2, 3, arguments -> bindPadding(ScalarFunction.RIGHT_PAD, arguments));
+        define("ltrim", 1, 2, arguments -> bindTrim(ScalarFunction.LEFT_TRIM, arguments));
+        define("rtrim", 1, 2, arguments -> bindTrim(ScalarFunction.RIGHT_TRIM, arguments));
+        define(
+                "btrim",
+                1,
+                2,
+                arguments -> bind(
+                        "rtrim",
+                        concatenate(List.of(bind("ltrim", arguments)), arguments.subList(1, arguments.size()))));
+        for (String name : List.of("ltrim", "rtrim", "btrim")) {
+            DEFINITIONS.put(name + " from", new Definition(2, 2, arguments -> bind(name, arguments.reversed())));
+        }
+        define("concat", 1, ANY_COUNT, arguments -> joinStrings(EMPTY, arguments));
+        define("concat_ws", 2, ANY_COUNT, Functions::bindSeparatedConcatenation);
+        define("regexp_like", 2, 2, arguments -> {
+            requireConstantText(arguments.getLast(), "The pattern of regexp_like");
+            return callCoerced(ScalarFunction.REGEXP_LIKE, BOOLEAN, arguments, VARCHAR, VARCHAR);
+        });
+    }
+
+    private static void defineTimeFunctions() {
+        define("extract date_part", 2, 2, arguments -> callWithUnit(ScalarFunction.EXTRACT, arguments));
+        define(
+                "date_trunc",
+                2,
+                2,
+                arguments -> cast(callWithUnit(ScalarFunction.DATE_TRUNC, arguments), Type.TIMESTAMP));
+        define("date", 1, 1, arguments -> cast(requireTime(arguments.getFirst()), Type.DATE));
+        for (String field : List.of("year", "quarter", "month", "week", "day", "hour", "minute", "second")) {
+            define(field, 1, 1, arguments -> bind("extract", List.of(toLiteral(field), arguments.getFirst())));
+        }
+    }
+
+    private static Expression callWithUnit(ScalarFunction function, List<Expression> arguments) {
+        String text = requireConstantText(arguments.getFirst(), "A date or time field");
+        Literal unit = toLiteral(text.toLowerCase(Locale.ROOT).replaceFirst("(?<!millisecond|microsecond)s$", ""));
+        Expression time = requireTime(arguments.getLast());
+        Type type = function == ScalarFunction.EXTRACT ? BIGINT : time.type();
+        // The evaluator knows the fields: it folds the call for a sample value unless it rejects the field.
+        if (!(call(function, type, unit, cast(Literal.of(Type.DATE, LocalDate.EPOCH), time.type()))
+                instanceof Literal)) {
+            throw invalid("Unknown date or time field '" + text + "'");
+        }
+        return call(function, type, unit, time);
+    }
+
+    private static Expression bindRounding(ScalarFunction function, List<Expression> arguments) {
+        Expression digitCount = arguments.size() > 1 ? Coercions.coerce(arguments.getLast(), BIGINT) : toLiteral(0);
+        return Arithmetic.bindRounding(function, Coercions.requireNumber(arguments.getFirst()), digitCount);
+    }
+
+    private static Expression bindLogarithm(List<Expression> baseAndNumber) {
+        return Operators.bind(
+                "/", List.of(bind("ln", baseAndNumber.subList(1, 2)), bind("ln", baseAndNumber.subList(0, 1))));
+    }
+
+    private static Expression scale(Expression number, double factor) {
+        return Operators.bind("*", List.of(number, Literal.of(DOUBLE, factor)));
+    }
+
+    private static Expression measure(ScalarFunction function, List<Expression> arguments) {
+        Type type = arguments.getFirst().type().equals(Type.VARBINARY) ? Type.VARBINARY : VARCHAR;
+        return callCoerced(function, INTEGER, arguments, type);
+    }
+
+    private static Expression bindPadding(ScalarFunction function, List<Expression> arguments) {
+        return callCoerced(function, VARCHAR, concatenate(arguments, List.of(SPACE)), VARCHAR, BIGINT, VARCHAR);
+    }
+
+    private static Expression bindTrim(ScalarFunction function, List<Expression> arguments) {
+        return callCoerced(function, VARCHAR, concatenate(arguments, List.of(SPACE)), VARCHAR, VARCHAR);
+    }
+
+    private static Expression bindSeparatedConcatenation(List<Expression> arguments) {
+        Expression separator = Coercions.coerce(arguments.getFirst(), VARCHAR);
+        Expression start = Operators.bind("+", List.of(bind("length", List.of(separator)), toLiteral(1)));
+        return bind("substring", List.of(joinStrings(separator, arguments.subList(1, arguments.size())), start));
+    }
+
+    /** Concatenates the values that are not NULL, each after {@code prefix}. */
+    private static Expression joinStrings(Expression prefix, List<Expression> values) {
+        List<Expression> parts = values.stream()
+                .map(value ->
+                        prefix.equals(EMPTY) ? cast(value, VARCHAR) : Operators.bind("||", List.of(prefix, value)))
+                .map(part -> coalesce(part, EMPTY))
+                .toList();
+        return parts.size() == 1 ? parts.getFirst() : call(ScalarFunction.CONCAT, VARCHAR, parts);
+    }
+
+    private static String requireConstantText(Expression value, String description) {
+        if (value instanceof Literal literal && literal.getValue() instanceof String text) {
+            return text;
+        }
+        throw unsupported(description + " must be a string constant");
+    }
+
+    private static Expression callUnified(ScalarFunction function, List<Expression> arguments) {
+        List<Expression> values = Coercions.unify(arguments);
+        return values.size() == 1
+                ? values.getFirst()
+                : call(function, values.getFirst().type(), values);
+    }
+
+    /** Calls {@code function} with as many of {@code arguments} as it has parameters. */
+    private static Expression callCoerced(
+            ScalarFunction function, Type resultType, List<Expression> arguments, Type... parameterTypes) {
+        return call(
+                function,
+                resultType,
+                IntStream.range(0, Math.min(arguments.size(), parameterTypes.length))
+                        .mapToObj(index -> Coercions.coerce(arguments.get(index), parameterTypes[index]))
+                        .toList());
+    }
+
+    private static void defineFixed(String names, ScalarFunction function, Type resultType, Type... parameterTypes) {
+        define(
+                names,
+                parameterTypes.length,
+                parameterTypes.length,
+                arguments -> callCoerced(function, resultType, arguments, parameterTypes));
+    }
+
+    private static void defineOnNumber(String names, UnaryOperator<Expression> binder) {
+        define(names, 1, 1, arguments -> binder.apply(Coercions.requireNumber(arguments.getFirst())));
+    }
+
+    /** Defines a function under each of the space-separated {@code names}. */
+    private static void define(
+            String names, int minCount, int maxCount, Function<List<Expression>, Expression> binder) {
+        Arrays.stream(names.split(" "))
+                .forEach(name -> DEFINITIONS.put(name, new Definition(minCount, maxCount, binder)));
+    }
+}

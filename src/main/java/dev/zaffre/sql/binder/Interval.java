@@ -1,0 +1,124 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** An interval, as three BIGINT expressions. It is an operand of date arithmetic, never the value of a column. */
+record Interval(Expression months, Expression days, Expression microseconds) {
+    private static final Pattern FIELD = Pattern.compile(
+            "\\s*([+-]?)\\s*(?:(\\d{1,9}):(\\d\\d)(?::(\\d\\d(?:\\.\\d{1,6})?))?|(\\d{1,18}(?:\\.\\d{1,9})?)\\s*([a-z]*))");
+    private static final long SECOND = 1_000_000;
+    private static final long DAY = 86_400 * SECOND;
+    private static final int DAYS_PER_MONTH = 30;
+
+    static ZaffreException createMisuseError() {
+        return unsupported("An interval is supported only as a constant, or a multiple of one, that is added to or"
+                + " subtracted from a date or timestamp");
+    }
+
+    /** Parses a text such as {@code 1 year 2 months} or {@code 1 day 02:30:00}. */
+    static Interval parse(String text) {
+        String normalized = text.strip().toLowerCase(Locale.ROOT);
+        Matcher field = FIELD.matcher(normalized);
+        Interval sum = new Interval(toLiteral(0), toLiteral(0), toLiteral(0));
+        int offset = 0;
+        do {
+            if (!field.region(offset, normalized.length()).lookingAt()) {
+                throw invalid("'" + text + "' is not a valid interval");
+            }
+            Interval term = field.group(2) == null
+                    ? createField(new BigDecimal(field.group(5)), field.group(6))
+                    : createField(new BigDecimal(field.group(2)), "hour")
+                            .add(createField(new BigDecimal(field.group(3)), "minute"))
+                            .add(createField(new BigDecimal(Objects.requireNonNullElse(field.group(4), "0")), "s"));
+            sum = sum.add(field.group(1).equals("-") ? term.negate() : term);
+            offset = field.end();
+        } while (offset < normalized.length());
+        return sum;
+    }
+
+    private static Interval createField(BigDecimal count, String unit) {
+        return switch (unit.length() > 2 ? unit.replaceFirst("s$", "") : unit) {
+            case "year", "yr", "y" -> create(count, 12, 0, 0);
+            case "quarter" -> create(count, 3, 0, 0);
+            case "month", "mon" -> create(count, 1, 0, 0);
+            case "week", "w" -> create(count, 0, 7, 0);
+            case "day", "d" -> create(count, 0, 1, 0);
+            case "hour", "hr", "h" -> create(count, 0, 0, 3_600 * SECOND);
+            case "minute", "min", "m" -> create(count, 0, 0, 60 * SECOND);
+            case "second", "sec", "s", "" -> create(count, 0, 0, SECOND);
+            case "millisecond", "ms" -> create(count, 0, 0, 1_000);
+            case "microsecond", "us" -> create(count, 0, 0, 1);
+            default -> throw invalid("Unknown interval unit '" + unit + "'");
+        };
+    }
+
+    /** Returns {@code count} units of the given size. The fraction of a field carries into the next smaller one. */
+    private static Interval create(BigDecimal count, long unitMonths, long unitDays, long unitMicroseconds) {
+        BigDecimal months = count.multiply(BigDecimal.valueOf(unitMonths));
+        BigDecimal days = count.multiply(BigDecimal.valueOf(unitDays))
+                .add(months.remainder(BigDecimal.ONE).multiply(BigDecimal.valueOf(DAYS_PER_MONTH)));
+        BigDecimal microseconds = count.multiply(BigDecimal.valueOf(unitMicroseconds))
+                .add(days.remainder(BigDecimal.ONE).multiply(BigDecimal.valueOf(DAY)));
+        return new Interval(toField(months), toField(days), toField(microseconds.setScale(0, RoundingMode.HALF_UP)));
+    }
+
+    private static Literal toField(BigDecimal value) {
+        if (value.toBigInteger().bitLength() >= Long.SIZE) {
+            throw invalid("The interval field " + value + " is out of range");
+        }
+        return toLiteral(value.longValue());
+    }
+
+    Interval add(Interval other) {
+        return new Interval(
+                call(ScalarFunction.ADD, Type.BIGINT, months, other.months),
+                call(ScalarFunction.ADD, Type.BIGINT, days, other.days),
+                call(ScalarFunction.ADD, Type.BIGINT, microseconds, other.microseconds));
+    }
+
+    Interval negate() {
+        return multiply(toLiteral(-1));
+    }
+
+    Interval multiply(Expression factor) {
+        Expression count = Coercions.requireNumber(factor);
+        if (!count.type().isInteger()) {
+            throw unsupported("An interval can be multiplied only by an integer, not by " + count.type());
+        }
+        UnaryOperator<Expression> scale =
+                field -> isZero(field) ? field : call(ScalarFunction.MULTIPLY, Type.BIGINT, field, count);
+        return new Interval(scale.apply(months), scale.apply(days), scale.apply(microseconds));
+    }
+
+    /** Returns the TIMESTAMP that is this interval after {@code time}. */
+    Expression addTo(Expression time) {
+        Expression start = Functions.requireTime(time);
+        Expression date = shift(ScalarFunction.ADD_DAYS, shift(ScalarFunction.ADD_MONTHS, start, months), days);
+        return shift(ScalarFunction.ADD_MICROSECONDS, cast(date, Type.TIMESTAMP), microseconds);
+    }
+
+    private static Expression shift(ScalarFunction function, Expression time, Expression count) {
+        return isZero(count) ? time : call(function, time.type(), time, count);
+    }
+
+    private static boolean isZero(Expression field) {
+        return field.equals(toLiteral(0));
+    }
+}

@@ -1,0 +1,163 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Scalars.FALSE;
+import static dev.zaffre.sql.logical.Scalars.and;
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.coalesce;
+import static dev.zaffre.sql.logical.Scalars.isCall;
+import static dev.zaffre.sql.logical.Scalars.not;
+import static dev.zaffre.sql.logical.Scalars.or;
+import static dev.zaffre.sql.logical.Scalars.test;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Binds the operators and conditional expressions, by the lower-case names that Calcite's parser gives them. */
+final class Operators {
+    private static final Map<String, ScalarFunction> COMPARISONS = Map.of(
+            "=", ScalarFunction.EQUAL,
+            "<>", ScalarFunction.NOT_EQUAL,
+            "<", ScalarFunction.LESS_THAN,
+            "<=", ScalarFunction.LESS_THAN_OR_EQUAL,
+            ">", ScalarFunction.GREATER_THAN,
+            ">=", ScalarFunction.GREATER_THAN_OR_EQUAL,
+            "is not distinct from", ScalarFunction.IS_NOT_DISTINCT_FROM);
+    private static final Map<String, ScalarFunction> ARITHMETIC = Map.of(
+            "+", ScalarFunction.ADD,
+            "-", ScalarFunction.SUBTRACT,
+            "*", ScalarFunction.MULTIPLY,
+            "/", ScalarFunction.DIVIDE,
+            "%", ScalarFunction.MODULO);
+
+    private Operators() {}
+
+    static boolean isComparison(String name) {
+        return COMPARISONS.containsKey(name);
+    }
+
+    /** Returns the result of the operator or function {@code name}. */
+    static Expression bind(String name, List<Expression> operands) {
+        if (name.contains("not ") && !isComparison(name)) {
+            return not(bind(name.replace("not ", ""), operands));
+        }
+        ScalarFunction comparison = COMPARISONS.get(name);
+        if (comparison != null) {
+            return Coercions.compare(comparison, operands.getFirst(), operands.getLast());
+        }
+        ScalarFunction arithmetic = ARITHMETIC.get(name);
+        if (arithmetic != null) {
+            return operands.size() == 1
+                    ? bindSign(name, Coercions.requireNumber(operands.getFirst()))
+                    : Arithmetic.bind(arithmetic, operands.getFirst(), operands.getLast());
+        }
+        return switch (name) {
+            case "and" -> and(operands.stream().map(Operators::toBoolean).toList());
+            case "or" -> or(operands.stream().map(Operators::toBoolean).toList());
+            case "not" -> not(toBoolean(operands.getFirst()));
+            case "is null" -> test(ScalarFunction.IS_NULL, operands.getFirst());
+            case "is unknown" -> test(ScalarFunction.IS_NULL, toBoolean(operands.getFirst()));
+            case "is true" -> coalesce(toBoolean(operands.getFirst()), FALSE);
+            case "is false" -> coalesce(not(toBoolean(operands.getFirst())), FALSE);
+            case "is distinct from" -> not(bind("is not distinct from", operands));
+            case "between asymmetric" -> bindBetween(operands.get(0), operands.get(1), operands.get(2));
+            case "between symmetric" ->
+                or(List.of(
+                        bindBetween(operands.get(0), operands.get(1), operands.get(2)),
+                        bindBetween(operands.get(0), operands.get(2), operands.get(1))));
+            case "in" -> Coercions.compareWithList(operands.getFirst(), operands.subList(1, operands.size()));
+            case "like", "ilike" -> bindLike(operands, name.equals("ilike"));
+            case "||" -> bindConcatenation(operands);
+            case "case" -> bindCase(operands);
+            default -> Functions.bind(name, operands);
+        };
+    }
+
+    /** Compares two rows field by field. Rows of one field stand for that field. */
+    static Expression compareRows(String operator, List<? extends Expression> left, List<? extends Expression> right) {
+        if (left.size() != right.size()) {
+            throw invalid("Cannot compare " + left.size() + " columns with " + right.size());
+        }
+        List<Expression> firstFields = List.of(left.getFirst(), right.getFirst());
+        if (left.size() == 1) {
+            return bind(operator, firstFields);
+        }
+        Expression rest = compareRows(operator, left.subList(1, left.size()), right.subList(1, right.size()));
+        return switch (operator) {
+            case "=", "is not distinct from" -> and(List.of(bind(operator, firstFields), rest));
+            case "<>" -> or(List.of(bind(operator, firstFields), rest));
+            default ->
+                or(List.of(bind(operator.substring(0, 1), firstFields), and(List.of(bind("=", firstFields), rest))));
+        };
+    }
+
+    static Expression toBoolean(Expression value) {
+        return Coercions.coerce(value, Type.BOOLEAN);
+    }
+
+    private static Expression bindSign(String sign, Expression number) {
+        return sign.equals("+") ? number : call(ScalarFunction.NEGATE, number.type(), number);
+    }
+
+    private static Expression bindBetween(Expression value, Expression low, Expression high) {
+        return and(List.of(bind(">=", List.of(value, low)), bind("<=", List.of(value, high))));
+    }
+
+    private static Expression bindLike(List<Expression> operands, boolean ignoresCase) {
+        Expression escape = operands.size() > 2 ? operands.get(2) : toLiteral("\\");
+        if (!(escape instanceof Literal literal)
+                || !Coercions.isUntyped(literal)
+                || Objects.requireNonNullElse(literal.text(), "").codePoints().count() > 1) {
+            throw invalid("ESCAPE requires a constant of at most one character");
+        }
+        return call(
+                ScalarFunction.LIKE,
+                Type.BOOLEAN,
+                Stream.of(operands.get(0), operands.get(1), escape)
+                        .map(operand -> Coercions.coerce(operand, Type.VARCHAR))
+                        .map(operand -> ignoresCase ? call(ScalarFunction.LOWER, Type.VARCHAR, operand) : operand)
+                        .toList());
+    }
+
+    private static Expression bindConcatenation(List<Expression> operands) {
+        List<Type> types = operands.stream().map(Expression::type).toList();
+        if (types.stream().allMatch(Type.VARBINARY::equals)) {
+            return call(ScalarFunction.CONCAT, Type.VARBINARY, operands);
+        }
+        if (!types.contains(Type.VARCHAR)) {
+            throw invalid("The operator || requires a string, not " + types);
+        }
+        return call(
+                ScalarFunction.CONCAT,
+                Type.VARCHAR,
+                operands.stream()
+                        .map(operand -> cast(operand, Type.VARCHAR))
+                        .flatMap(part -> isCall(part, ScalarFunction.CONCAT)
+                                ? ((Call) part).arguments().stream()
+                                : Stream.of(part))
+                        .toList());
+    }
+
+    private static Expression bindCase(List<Expression> operands) {
+        int lastIndex = operands.size() - 1;
+        List<Expression> results = Coercions.unify(IntStream.rangeClosed(0, lastIndex)
+                .filter(index -> index % 2 == 1 || index == lastIndex)
+                .mapToObj(operands::get)
+                .toList());
+        List<Expression> arguments = IntStream.rangeClosed(0, lastIndex)
+                .mapToObj(index ->
+                        index % 2 == 1 || index == lastIndex ? results.get(index / 2) : toBoolean(operands.get(index)))
+                .toList();
+        return call(ScalarFunction.CASE, results.getFirst().type(), arguments);
+    }
+}

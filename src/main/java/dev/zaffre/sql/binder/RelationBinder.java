@@ -1,0 +1,220 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.TRUE;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.LogicalQuery;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.OrderKey;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.parser.ParsedQuery;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.logical.LogicalAggregate;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSort;
+import org.apache.calcite.rel.logical.LogicalTableScan;
+import org.apache.calcite.rel.logical.LogicalUnion;
+import org.apache.calcite.rel.logical.LogicalValues;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlKind;
+import org.jspecify.annotations.Nullable;
+
+/** Turns Calcite's untyped relational tree into a typed logical plan without subqueries. */
+public final class RelationBinder {
+    private final BindContext context;
+    private final ColumnRegistry columns;
+
+    RelationBinder(BindContext context) {
+        this.context = context;
+        this.columns = context.columns;
+    }
+
+    public static LogicalQuery bind(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
+        BindContext context = new BindContext(columns, uniqueKeys);
+        BoundRelation root = new RelationBinder(context).bindRoot(query.root());
+        return new LogicalQuery(root.relation(), root.fields(), query.columnNames(), context.hasReadClock());
+    }
+
+    BoundRelation bindRoot(RelRoot root) {
+        BoundRelation bound = bindNode(root.rel);
+        return new BoundRelation(
+                bound.relation(),
+                root.fields.leftList().stream().map(bound.fields()::get).toList());
+    }
+
+    private BoundRelation bindNode(RelNode node) {
+        return switch (node) {
+            case LogicalTableScan scan -> bindScan(ParsedQuery.getTable(scan));
+            case LogicalValues placeholder -> bindPlaceholder(placeholder);
+            case LogicalFilter filter -> bindCondition(bindNode(filter.getInput()), filter.getCondition());
+            case LogicalProject project -> bindProject(project);
+            case LogicalJoin join -> bindJoin(join);
+            case LogicalAggregate aggregate ->
+                new AggregateBinder(
+                                context,
+                                aggregate,
+                                bindNode(aggregate.getInput()).removeOrder())
+                        .bind();
+            case LogicalSort sort -> bindSort(sort);
+            case SetOp operation -> bindSetOperation(operation);
+            default -> throw unsupported("LATERAL references are not supported");
+        };
+    }
+
+    private BoundRelation bindScan(TableSchema table) {
+        Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
+        table.columns().forEach(column -> scanColumns.put(columns.create(table, column), column));
+        return new BoundRelation(new Scan(table, scanColumns, List.of()), List.copyOf(scanColumns.keySet()));
+    }
+
+    /** Binds the row below a SELECT without FROM. Nothing reads its fields, because literals are opaque to Calcite. */
+    private BoundRelation bindPlaceholder(LogicalValues placeholder) {
+        List<ColumnReference> fields = placeholder.getRowType().getFieldList().stream()
+                .map(_ -> columns.create(Type.BOOLEAN))
+                .toList();
+        List<Literal> row = Collections.nCopies(fields.size(), TRUE);
+        return new BoundRelation(
+                new Values(fields, Collections.nCopies(placeholder.getTuples().size(), row)), fields);
+    }
+
+    /** Filters by the conjuncts without subqueries first, so that subqueries see joined and filtered rows. */
+    private BoundRelation bindCondition(BoundRelation input, RexNode condition) {
+        List<RexNode> plain = new ArrayList<>(ExpressionBinder.splitCondition(condition));
+        List<RexNode> withSubqueries = Relations.extract(plain, ExpressionBinder::containsSubquery);
+        Relation relation = input.relation();
+        for (List<RexNode> conjuncts : List.of(plain, withSubqueries)) {
+            ExpressionBinder binder = new ExpressionBinder(context, input.fields(), List.of(relation));
+            List<Expression> bound = binder.bindConjuncts(conjuncts, ExpressionBinder.findPosition(condition));
+            relation = Relations.filter(binder.getInput(0), bound);
+        }
+        return new BoundRelation(relation, input.fields());
+    }
+
+    private BoundRelation bindProject(LogicalProject project) {
+        BoundRelation input = bindNode(project.getInput());
+        ExpressionBinder binder = new ExpressionBinder(context, input.fields(), List.of(input.relation()));
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        List<ColumnReference> fields = new ArrayList<>();
+        for (RexNode projection : project.getProjects()) {
+            if (projection instanceof RexInputRef field) {
+                fields.add(input.fields().get(field.getIndex()));
+                continue;
+            }
+            Expression value = binder.bind(projection);
+            if (value instanceof ColumnReference column && input.fields().contains(column)) {
+                fields.add(column);
+            } else {
+                fields.add(columns.create(value));
+                assignments.put(fields.getLast(), value);
+            }
+        }
+        return new BoundRelation(Relations.extend(binder.getInput(0), assignments), fields);
+    }
+
+    private BoundRelation bindJoin(LogicalJoin join) {
+        BoundRelation left = bindNode(join.getLeft()).removeOrder();
+        BoundRelation right = bindNode(join.getRight()).removeOrder();
+        List<ColumnReference> fields = concatenate(left.fields(), right.fields());
+        recordMergedColumns(join, fields);
+        if (join.getJoinType() == JoinRelType.INNER) {
+            Relation product = new Join(JoinKind.INNER, left.relation(), right.relation(), List.of());
+            return bindCondition(new BoundRelation(product, fields), join.getCondition());
+        }
+        List<Relation> sides = List.of(left.relation(), right.relation());
+        ExpressionBinder binder = new ExpressionBinder(
+                context, fields, join.getJoinType() == JoinRelType.RIGHT ? sides.reversed() : sides);
+        List<Expression> conditions = binder.bindConjuncts(
+                ExpressionBinder.splitCondition(join.getCondition()),
+                ExpressionBinder.findPosition(join.getCondition()));
+        JoinKind kind = join.getJoinType() == JoinRelType.FULL ? JoinKind.FULL : JoinKind.LEFT;
+        return new BoundRelation(new Join(kind, binder.getInput(0), binder.getInput(1), conditions), fields);
+    }
+
+    /** Records which side of each USING pair equals their COALESCE, so that filters on it can move to that side. */
+    private void recordMergedColumns(LogicalJoin join, List<ColumnReference> fields) {
+        for (RexNode conjunct : ExpressionBinder.splitCondition(join.getCondition())) {
+            if (join.getJoinType() != JoinRelType.FULL && conjunct.isA(SqlKind.EQUALS)) {
+                ExpressionBinder binder = new ExpressionBinder(context, fields, List.of());
+                List<Expression> pair = ((RexCall) conjunct)
+                        .getOperands().stream().map(binder::bind).toList();
+                context.mergedColumns.put(
+                        Set.copyOf(pair), join.getJoinType() == JoinRelType.RIGHT ? pair.getLast() : pair.getFirst());
+            }
+        }
+    }
+
+    private BoundRelation bindSort(LogicalSort sort) {
+        BoundRelation input = bindNode(sort.getInput());
+        List<OrderKey> order = sort.getCollation().getFieldCollations().stream()
+                .map(key -> new OrderKey(
+                        context.requireSupported(input.fields().get(key.getFieldIndex())),
+                        key.getDirection().isDescending(),
+                        key.nullDirection == RelFieldCollation.NullDirection.FIRST))
+                .toList();
+        Relation rows = (order.isEmpty() ? input : input.removeOrder()).relation();
+        return new BoundRelation(
+                new Sort(rows, order, getRowCount(sort.offset, 0), getRowCount(sort.fetch, Relation.UNLIMITED)),
+                input.fields());
+    }
+
+    private static long getRowCount(@Nullable RexNode count, long defaultValue) {
+        return count == null ? defaultValue : requireNonNull(((RexLiteral) count).getValueAs(Long.class));
+    }
+
+    private BoundRelation bindSetOperation(SetOp operation) {
+        SetOperations operations = new SetOperations(context);
+        List<BoundRelation> inputs = listOperands(operation)
+                .map(input -> bindNode(input).removeOrder())
+                .toList();
+        if (operation.kind == SqlKind.UNION) {
+            return operation.all ? operations.unionAll(inputs) : operations.union(inputs);
+        }
+        if (operation.all) {
+            throw unsupported(operation.kind + " ALL is not supported");
+        }
+        return inputs.stream()
+                .reduce((left, right) -> operations.compare(left, right, operation.kind == SqlKind.INTERSECT))
+                .orElseThrow();
+    }
+
+    /** Returns the inputs of {@code operation}, with those of nested unions that it makes redundant in their place. */
+    private static Stream<RelNode> listOperands(SetOp operation) {
+        return operation.getInputs().stream()
+                .flatMap(input -> operation.kind == SqlKind.UNION
+                                && input instanceof LogicalUnion nested
+                                && nested.all == operation.all
+                        ? listOperands(nested)
+                        : Stream.of(input));
+    }
+}

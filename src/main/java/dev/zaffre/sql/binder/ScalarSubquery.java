@@ -1,0 +1,112 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Scalars.TRUE;
+import static dev.zaffre.sql.logical.Scalars.and;
+import static dev.zaffre.sql.logical.Scalars.choose;
+import static dev.zaffre.sql.logical.Scalars.not;
+import static dev.zaffre.sql.logical.Scalars.test;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Decomposition;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Aggregation;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.OrderKey;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An outer relation that is joined with a scalar subquery, and the subquery's value for each of its rows. */
+record ScalarSubquery(Relation relation, Expression value) {
+    static ScalarSubquery join(BindContext context, Relation outer, Relation query, ColumnReference field) {
+        ColumnRegistry columns = context.columns;
+        Decorrelator decorrelator = new Decorrelator(columns, outer);
+        Decomposition parts = Decomposition.of(query);
+        Expression value = parts.inline(field);
+        ColumnReference result = columns.create(field);
+        if (parts.base() instanceof Aggregate aggregate && aggregate.keys().isEmpty()) {
+            Expression filtered = choose(and(parts.conjuncts()), value);
+            return decorrelator.isCorrelated(query)
+                    ? new ScalarSubquery(decorrelator.joinGlobalAggregate(aggregate), filtered)
+                    : new ScalarSubquery(
+                            new Join(JoinKind.INNER, outer, new Extend(aggregate, Map.of(result, filtered)), List.of()),
+                            result);
+        }
+        Map<ColumnReference, Aggregation> singleValue =
+                Map.of(result, new Aggregation(AggregateCall.Function.SINGLE_VALUE, field));
+        if (!decorrelator.isCorrelated(query)) {
+            return new ScalarSubquery(
+                    decorrelator.joinGlobalAggregate(new Aggregate(query, List.of(), singleValue)), result);
+        }
+        if (parts.base() instanceof Sort sort
+                && sort.offset() == 0
+                && sort.limit() == 1
+                && parts.conjuncts().isEmpty()) {
+            return joinFirstRow(columns, decorrelator, sort, value);
+        }
+        Relation rows = Relations.filter(parts.base(), parts.conjuncts());
+        ColumnReference isPresent = columns.create(Type.BOOLEAN);
+        Join join = decorrelator.join(JoinKind.LEFT, rows, null);
+        if (context.uniqueKeys.hasAtMostOneMatch(join)) {
+            return Scalars.propagatesNulls(value, Relations.findOutputs(join.right())) && !Scalars.canFail(value)
+                    ? new ScalarSubquery(join, value)
+                    : new ScalarSubquery(
+                            join.withInputs(join.left(), new Extend(join.right(), Map.of(isPresent, TRUE))),
+                            choose(isPresent, value));
+        }
+        // Only the groups that an outer row refers to may raise the error of SINGLE_VALUE.
+        return new ScalarSubquery(decorrelator.joinGroups(decorrelator.bindToDomain(query), singleValue), result);
+    }
+
+    /** Evaluates ORDER BY with LIMIT 1 by keeping, for one key after the other, the rows that have its first value. */
+    private static ScalarSubquery joinFirstRow(
+            ColumnRegistry columns, Decorrelator decorrelator, Sort sort, Expression value) {
+        ColumnReference field = columns.create(value);
+        DomainJoin candidates = decorrelator.bindToDomain(new Extend(sort.input(), Map.of(field, value)));
+        for (OrderKey key : sort.order()) {
+            candidates = keepFirstValue(columns, candidates, key);
+        }
+        ColumnReference result = columns.create(value);
+        return new ScalarSubquery(
+                decorrelator.joinGroups(candidates, Map.of(result, new Aggregation(AggregateCall.Function.MIN, field))),
+                result);
+    }
+
+    private static DomainJoin keepFirstValue(ColumnRegistry columns, DomainJoin candidates, OrderKey key) {
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        List<Expression> conditions = new ArrayList<>();
+        for (ColumnReference column : candidates.listColumns()) {
+            ColumnReference copy = columns.create(column);
+            assignments.put(copy, column);
+            conditions.add(test(ScalarFunction.IS_NOT_DISTINCT_FROM, column, copy));
+        }
+        List<ColumnReference> groupKeys = List.copyOf(assignments.keySet());
+        ColumnReference keyIsNull = columns.assign(test(ScalarFunction.IS_NULL, key.column()), assignments);
+        ColumnReference hasNull = columns.create(Type.BOOLEAN);
+        ColumnReference extreme = columns.create(key.column());
+        Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
+        aggregations.put(hasNull, new Aggregation(AggregateCall.Function.MAX, keyIsNull));
+        aggregations.put(
+                extreme,
+                new Aggregation(
+                        key.descending() ? AggregateCall.Function.MAX : AggregateCall.Function.MIN, key.column()));
+        conditions.add(test(
+                ScalarFunction.IS_NOT_DISTINCT_FROM,
+                key.column(),
+                key.nullsFirst() ? choose(not(hasNull), extreme) : extreme));
+        Relation firstValues = new Aggregate(new Extend(candidates.relation(), assignments), groupKeys, aggregations);
+        return candidates.withRelation(new Join(JoinKind.SEMI, candidates.relation(), firstValues, conditions));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.plan.Expressions.findColumns;
+import static dev.zaffre.sql.logical.Scalars.NULL_BOOLEAN;
+import static dev.zaffre.sql.logical.Scalars.and;
+import static dev.zaffre.sql.logical.Scalars.not;
+import static dev.zaffre.sql.logical.Scalars.or;
+import static dev.zaffre.sql.logical.Scalars.test;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Decomposition;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Replaces subqueries with joins on top of the relations that they are evaluated for. */
+final class SubqueryBinder {
+    private final BindContext context;
+    private final ColumnRegistry columns;
+    /** One relation, or the two sides of an outer join whose condition is being bound. */
+    private final List<Relation> inputs;
+
+    SubqueryBinder(BindContext context, List<Relation> inputs) {
+        this.context = context;
+        this.columns = context.columns;
+        this.inputs = new ArrayList<>(inputs);
+    }
+
+    Relation getInput(int index) {
+        return inputs.get(index);
+    }
+
+    Expression bindExists(Relation query) {
+        Decomposition parts = Decomposition.of(query);
+        if (parts.conjuncts().isEmpty()
+                && parts.base() instanceof Sort sort
+                && sort.offset() == 0
+                && sort.limit() > 0) {
+            return bindExists(sort.input());
+        }
+        ColumnReference mark = columns.create(Type.BOOLEAN);
+        attach(query, decorrelator -> decorrelator.join(JoinKind.MARK, removeDistinct(query), mark));
+        return mark;
+    }
+
+    /** Binds {@code row operator SOME (query)}, or ALL, which is the negation of SOME with the opposite comparison. */
+    Expression bindQuantified(List<Expression> row, String operator, boolean isAll, BoundRelation query) {
+        query.fields().forEach(context::requireSupported);
+        Expression comparison = Operators.compareRows(operator, row, query.fields());
+        Expression some = bindSome(isAll ? not(comparison) : comparison, query.relation());
+        return isAll ? not(some) : some;
+    }
+
+    private Expression bindSome(Expression comparison, Relation query) {
+        JoinKey key = JoinKey.match(comparison, Relations.findOutputs(query));
+        Decomposition parts = Decomposition.of(removeDistinct(query));
+        Scan lookup = parts.base() instanceof Scan scan && scan.table().lookupKey() != null ? scan : null;
+        if (key != null && lookup == null && Decorrelator.findFreeIds(query).isEmpty()) {
+            return bindNullAwareMark(key, query);
+        }
+        Expression isTrue = bindExists(new Filter(query, Scalars.toConjuncts(comparison)));
+        boolean readsEveryKey = key != null
+                && lookup != null
+                && lookup.table().rowCount() > 0
+                && parts.conjuncts().isEmpty()
+                && parts.inline(key.right()).equals(lookup.findLookupKey());
+        Expression isUnknown = key != null && readsEveryKey
+                ? test(ScalarFunction.IS_NULL, key.left())
+                : bindExists(new Filter(query, Scalars.toConjuncts(test(ScalarFunction.IS_NULL, comparison))));
+        return or(List.of(isTrue, and(List.of(isUnknown, NULL_BOOLEAN))));
+    }
+
+    private Expression bindNullAwareMark(JoinKey key, Relation query) {
+        List<Expression> sides = List.of(key.left(), key.right());
+        List<Expression> values =
+                Types.haveSameEncoding(key.left().type(), key.right().type()) ? sides : Coercions.unify(sides);
+        Map<ColumnReference, Expression> leftAssignments = new LinkedHashMap<>();
+        Map<ColumnReference, Expression> rightAssignments = new LinkedHashMap<>();
+        ColumnReference left = columns.create(values.getFirst());
+        leftAssignments.put(left, values.getFirst());
+        Expression condition = test(ScalarFunction.EQUAL, left, columns.assign(values.getLast(), rightAssignments));
+        ColumnReference mark = columns.create(Type.BOOLEAN);
+        int index = findInputIndex(findColumns(key.left()));
+        inputs.set(
+                index,
+                new Join(
+                        JoinKind.NULL_AWARE_MARK,
+                        new Extend(inputs.get(index), leftAssignments),
+                        Relations.extend(query, rightAssignments),
+                        List.of(condition),
+                        mark));
+        return mark;
+    }
+
+    Expression bindScalar(BoundRelation query) {
+        if (query.fields().size() != 1) {
+            throw invalid("A scalar subquery must return one column, not "
+                    + query.fields().size());
+        }
+        ColumnReference field = context.requireSupported(query.fields().getFirst());
+        int index = findInputIndex(Decorrelator.findFreeIds(query.relation()));
+        ScalarSubquery joined = ScalarSubquery.join(context, inputs.get(index), query.relation(), field);
+        inputs.set(index, joined.relation());
+        return joined.value();
+    }
+
+    private void attach(Relation query, Function<Decorrelator, Relation> joiner) {
+        int index = findInputIndex(Decorrelator.findFreeIds(query));
+        inputs.set(index, joiner.apply(new Decorrelator(columns, inputs.get(index))));
+    }
+
+    private int findInputIndex(BitSet outerIds) {
+        int[] indexes = IntStream.range(0, inputs.size())
+                .filter(index -> Relations.findOutputs(inputs.get(index)).intersects(outerIds))
+                .toArray();
+        if (indexes.length > 1) {
+            throw unsupported("A subquery in the condition of an outer join must not read both sides of the join");
+        }
+        return indexes.length == 0 ? 0 : indexes[0];
+    }
+
+    /** Removes DISTINCT from a query of which only the existence of rows matters. */
+    private static Relation removeDistinct(Relation query) {
+        return switch (query) {
+            case Aggregate distinct
+            when distinct.aggregations().isEmpty() && !distinct.keys().isEmpty() -> removeDistinct(distinct.input());
+            case Filter _, Extend _ -> Relations.mapInputs(query, SubqueryBinder::removeDistinct);
+            default -> query;
+        };
+    }
+}

@@ -1,0 +1,84 @@
+package dev.zaffre.sql.logical;
+
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Allocates the column ids of one query, and records where the values of each column come from. */
+public final class ColumnRegistry {
+    /** A column of a table. */
+    public record Origin(TableSchema table, TableColumn column) {}
+
+    private final List<ColumnReference> columns = new ArrayList<>();
+    private final Map<ColumnReference, Origin> origins = new HashMap<>();
+    private final Map<ColumnReference, Expression> definitions = new HashMap<>();
+
+    /** Returns the name and type of {@code column}, or throws UNSUPPORTED if it has no SQL type. */
+    public static Column describe(TableSchema table, TableColumn column) {
+        Type type = column.type();
+        if (type == null) {
+            throw unsupported("Column '" + column.name() + "' of table '" + table.name()
+                    + "' has a nested or otherwise unsupported type");
+        }
+        return new Column(column.name(), type);
+    }
+
+    public ColumnReference create(Type type) {
+        columns.add(new ColumnReference(columns.size(), type));
+        return columns.getLast();
+    }
+
+    /** Returns a new column that reads {@code column}. One without a SQL type is refused when it is used. */
+    public ColumnReference create(TableSchema table, TableColumn column) {
+        ColumnReference created = create(Objects.requireNonNullElse(column.type(), Type.VARBINARY));
+        origins.put(created, new Origin(table, column));
+        return created;
+    }
+
+    /** Returns a new column whose values are distributed as those of {@code definition}. */
+    public ColumnReference create(Expression definition) {
+        ColumnReference created = create(definition.type());
+        definitions.put(created, definition);
+        return created;
+    }
+
+    /** Returns {@code expression} if it is a column, and otherwise the column that {@code assignments} computes it in. */
+    public ColumnReference assign(Expression expression, Map<ColumnReference, Expression> assignments) {
+        if (expression instanceof ColumnReference column) {
+            return column;
+        }
+        for (Map.Entry<ColumnReference, Expression> assignment : assignments.entrySet()) {
+            if (assignment.getValue().equals(expression)) {
+                return assignment.getKey();
+            }
+        }
+        ColumnReference created = create(expression);
+        assignments.put(created, expression);
+        return created;
+    }
+
+    /** Returns the columns with the given ids, in ascending order. */
+    public List<ColumnReference> list(BitSet ids) {
+        return ids.stream().mapToObj(columns::get).toList();
+    }
+
+    public @Nullable Origin findOrigin(Expression expression) {
+        return expression instanceof ColumnReference column ? origins.get(column) : null;
+    }
+
+    public @Nullable Expression findDefinition(ColumnReference column) {
+        return definitions.get(column);
+    }
+}

@@ -1,0 +1,46 @@
+package dev.zaffre.sql.logical;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.substitute;
+
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A relation as a {@code base}, then {@code conjuncts}, then {@code assignments}, both of which read only the base and
+ * outer columns. It exposes what stands behind a derived table.
+ */
+public record Decomposition(Relation base, List<Expression> conjuncts, Map<ColumnReference, Expression> assignments) {
+    public static Decomposition of(Relation relation) {
+        if (relation instanceof Filter filter) {
+            Decomposition input = of(filter.input());
+            return new Decomposition(
+                    input.base,
+                    concatenate(input.conjuncts, input.inlineConjuncts(filter.conjuncts())),
+                    input.assignments);
+        }
+        if (relation instanceof Extend extend) {
+            Decomposition input = of(extend.input());
+            Map<ColumnReference, Expression> assignments = new LinkedHashMap<>(input.assignments);
+            extend.assignments().forEach((column, value) -> assignments.put(column, input.inline(value)));
+            return new Decomposition(input.base, input.conjuncts, assignments);
+        }
+        return new Decomposition(relation, List.of(), Map.of());
+    }
+
+    /** Returns {@code expression} in terms of the columns of the base. */
+    public Expression inline(Expression expression) {
+        return substitute(expression, assignments);
+    }
+
+    public List<Expression> inlineConjuncts(List<? extends Expression> expressions) {
+        return substitute(expressions, assignments).stream()
+                .flatMap(conjunct -> Scalars.toConjuncts(conjunct).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,145 @@
+package dev.zaffre.sql.logical;
+
+import static dev.zaffre.plan.Expressions.combineConjuncts;
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Expressions;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node of the logical plan. The index of a {@link ColumnReference} is an id from {@link ColumnRegistry}, not a
+ * position, so nodes move without renumbering. A relation offers columns; the physical planner keeps the ones in use.
+ */
+public sealed interface Relation {
+    /** The limit of a {@link Sort} that has none. */
+    long UNLIMITED = Long.MAX_VALUE;
+
+    /** The rows of a stored or lookup table that pass every filter. */
+    record Scan(TableSchema table, Map<ColumnReference, TableColumn> columns, List<Expression> filters)
+            implements Relation {
+        /** Returns the key column of a lookup table; absent for a stored table. */
+        public @Nullable ColumnReference findLookupKey() {
+            return columns.entrySet().stream()
+                    .filter(column -> column.getValue().name().equals(table.lookupKey()))
+                    .map(Map.Entry::getKey)
+                    .findFirst()
+                    .orElse(null);
+        }
+
+        /** Returns the step that emits {@code outputs} of the rows. */
+        public PlanNode.Scan toPlanNode(List<ColumnReference> outputs) {
+            BitSet readIds = Relations.findIds(concatenate(outputs, filters));
+            List<ColumnReference> read = columns.keySet().stream()
+                    .filter(column -> readIds.get(column.index()))
+                    .toList();
+            Expression filter = combineConjuncts(filters);
+            return new PlanNode.Scan(
+                    table.name(),
+                    table.version(),
+                    read.stream().map(this::describeColumn).toList(),
+                    filter == null
+                            ? null
+                            : Expressions.replaceColumns(
+                                    filter, column -> new ColumnReference(read.indexOf(column), column.type())),
+                    outputs.stream().map(read::indexOf).toList());
+        }
+
+        /** Returns the name and type of {@code column} in the table. */
+        public Column describeColumn(ColumnReference column) {
+            return ColumnRegistry.describe(table, requireNonNull(columns.get(column)));
+        }
+    }
+
+    /** Constant rows. */
+    record Values(List<ColumnReference> columns, List<List<Literal>> rows) implements Relation {}
+
+    /** The rows of {@code input} that pass every conjunct. */
+    record Filter(Relation input, List<Expression> conjuncts) implements Relation {}
+
+    /** The columns of {@code input}, and others that are computed from them. */
+    record Extend(Relation input, Map<ColumnReference, Expression> assignments) implements Relation {}
+
+    /** A join; {@code right} is the build or lookup side, and supplies the columns that both sides offer. */
+    record Join(
+            JoinKind kind,
+            Relation left,
+            Relation right,
+            List<Expression> conditions,
+            @Nullable ColumnReference mark) implements Relation {
+        public Join(JoinKind kind, Relation left, Relation right, List<Expression> conditions) {
+            this(kind, left, right, conditions, null);
+        }
+
+        public Join withInputs(Relation newLeft, Relation newRight) {
+            return new Join(kind, newLeft, newRight, conditions, mark);
+        }
+    }
+
+    /** One row for each group. The keys keep their ids. */
+    record Aggregate(Relation input, List<ColumnReference> keys, Map<ColumnReference, Aggregation> aggregations)
+            implements Relation {}
+
+    /** Each input row once for each list of projections. */
+    record Expand(Relation input, List<ColumnReference> columns, List<List<Expression>> projectionLists)
+            implements Relation {}
+
+    /** ORDER BY, OFFSET and LIMIT; any of them may be absent. */
+    record Sort(Relation input, List<OrderKey> order, long offset, long limit) implements Relation {
+        public boolean dropsRows() {
+            return offset > 0 || limit != UNLIMITED;
+        }
+
+        /** Returns the number of leading input rows that decide the result. */
+        public long getEnd() {
+            return limit > UNLIMITED - offset ? UNLIMITED : offset + limit;
+        }
+    }
+
+    /** UNION ALL; {@code inputColumns} holds, for each input, the source of each of {@code columns}. */
+    record Union(List<Relation> inputs, List<ColumnReference> columns, List<List<ColumnReference>> inputColumns)
+            implements Relation {}
+
+    /** An aggregate function; {@code argument} is absent for COUNT_ROWS. */
+    record Aggregation(
+            AggregateCall.Function function, @Nullable ColumnReference argument) {
+        /** Returns whether the result for no rows is 0 rather than NULL. */
+        public boolean startsAtZero() {
+            return function.getMergeFunction() == AggregateCall.Function.SUM_OR_ZERO;
+        }
+    }
+
+    /** One column of a sort order. */
+    record OrderKey(ColumnReference column, boolean descending, boolean nullsFirst) {}
+
+    /** The kinds of {@link JoinType}, and the outer joins that preserve the right side. */
+    enum JoinKind {
+        INNER,
+        LEFT,
+        RIGHT,
+        FULL,
+        SEMI,
+        ANTI,
+        MARK,
+        NULL_AWARE_MARK;
+
+        public boolean emitsRightColumns() {
+            return this == INNER || this == LEFT || preservesRight();
+        }
+
+        public boolean preservesRight() {
+            return this == RIGHT || this == FULL;
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package dev.zaffre.sql.logical;
+
+import static dev.zaffre.plan.Expressions.findColumns;
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Expand;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.OrderKey;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relation.Union;
+import dev.zaffre.sql.logical.Relation.Values;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds, traverses and inspects logical plans. */
+public final class Relations {
+    private Relations() {}
+
+    public static Relation filter(Relation input, List<Expression> conjuncts) {
+        return conjuncts.isEmpty() ? input : new Filter(input, conjuncts);
+    }
+
+    public static Relation extend(Relation input, Map<ColumnReference, Expression> assignments) {
+        return assignments.isEmpty() ? input : new Extend(input, assignments);
+    }
+
+    public static List<Relation> listInputs(Relation relation) {
+        return switch (relation) {
+            case Scan _, Values _ -> List.of();
+            case Filter filter -> List.of(filter.input());
+            case Extend extend -> List.of(extend.input());
+            case Aggregate aggregate -> List.of(aggregate.input());
+            case Expand expand -> List.of(expand.input());
+            case Sort sort -> List.of(sort.input());
+            case Join join -> List.of(join.left(), join.right());
+            case Union union -> union.inputs();
+        };
+    }
+
+    /** Returns a copy of {@code relation} whose inputs have passed through {@code mapper}. */
+    public static Relation mapInputs(Relation relation, UnaryOperator<Relation> mapper) {
+        return switch (relation) {
+            case Scan _, Values _ -> relation;
+            case Filter filter -> new Filter(mapper.apply(filter.input()), filter.conjuncts());
+            case Extend extend -> new Extend(mapper.apply(extend.input()), extend.assignments());
+            case Aggregate aggregate ->
+                new Aggregate(mapper.apply(aggregate.input()), aggregate.keys(), aggregate.aggregations());
+            case Expand expand -> new Expand(mapper.apply(expand.input()), expand.columns(), expand.projectionLists());
+            case Sort sort -> new Sort(mapper.apply(sort.input()), sort.order(), sort.offset(), sort.limit());
+            case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
+            case Union union ->
+                new Union(union.inputs().stream().map(mapper).toList(), union.columns(), union.inputColumns());
+        };
+    }
+
+    /** Returns whether {@code relation} or a node below it satisfies {@code predicate}. */
+    public static boolean containsNode(Relation relation, Predicate<Relation> predicate) {
+        return predicate.test(relation)
+                || listInputs(relation).stream().anyMatch(input -> containsNode(input, predicate));
+    }
+
+    /** Returns whether two evaluations of {@code relation} are certain to give the same rows. */
+    public static boolean isRepeatable(Relation relation) {
+        return !containsNode(relation, node -> switch (node) {
+            case Sort sort -> sort.dropsRows();
+            case Scan scan -> scan.table().lookupKey() != null;
+            case Aggregate aggregate ->
+                aggregate.aggregations().entrySet().stream()
+                        .anyMatch(entry -> entry.getValue().function() == AggregateCall.Function.SUM
+                                && Types.isApproximate(entry.getKey().type()));
+            default -> false;
+        });
+    }
+
+    /** Returns the ids of the columns that {@code relation} offers. */
+    public static BitSet findOutputs(Relation relation) {
+        return switch (relation) {
+            case Scan scan -> findIds(scan.columns().keySet());
+            case Values values -> findIds(values.columns());
+            case Filter filter -> findOutputs(filter.input());
+            case Extend extend ->
+                unite(findOutputs(extend.input()), findIds(extend.assignments().keySet()));
+            case Aggregate aggregate ->
+                unite(
+                        findIds(aggregate.keys()),
+                        findIds(aggregate.aggregations().keySet()));
+            case Expand expand -> findIds(expand.columns());
+            case Sort sort -> findOutputs(sort.input());
+            case Union union -> findIds(union.columns());
+            case Join join -> {
+                BitSet outputs = findOutputs(join.left());
+                if (join.mark() != null) {
+                    outputs.set(join.mark().index());
+                } else if (join.kind().emitsRightColumns()) {
+                    outputs.or(findOutputs(join.right()));
+                }
+                yield outputs;
+            }
+        };
+    }
+
+    /** Returns the expressions that the node {@code relation} itself evaluates. */
+    public static List<? extends Expression> listExpressions(Relation relation) {
+        return switch (relation) {
+            case Scan scan -> scan.filters();
+            case Values _ -> List.of();
+            case Filter filter -> filter.conjuncts();
+            case Extend extend -> List.copyOf(extend.assignments().values());
+            case Join join -> join.conditions();
+            case Aggregate aggregate -> concatenate(aggregate.keys(), listArguments(aggregate));
+            case Expand expand ->
+                expand.projectionLists().stream().flatMap(List::stream).toList();
+            case Sort sort -> sort.order().stream().map(OrderKey::column).toList();
+            case Union union ->
+                union.inputColumns().stream().flatMap(List::stream).toList();
+        };
+    }
+
+    public static List<ColumnReference> listArguments(Aggregate aggregate) {
+        return aggregate.aggregations().values().stream()
+                .flatMap(aggregation -> Stream.ofNullable(aggregation.argument()))
+                .toList();
+    }
+
+    /** Returns {@code relation} without the ORDER BY at its top, for a consumer that ignores the order of rows. */
+    public static Relation removeOrder(Relation relation) {
+        return switch (relation) {
+            case Sort sort when !sort.dropsRows() -> removeOrder(sort.input());
+            case Filter _, Extend _ -> mapInputs(relation, Relations::removeOrder);
+            default -> relation;
+        };
+    }
+
+    /** Returns the ids of the columns that {@code expressions} read. */
+    public static BitSet findIds(Collection<? extends Expression> expressions) {
+        BitSet ids = new BitSet();
+        expressions.forEach(expression -> ids.or(findColumns(expression)));
+        return ids;
+    }
+
+    public static BitSet unite(BitSet first, BitSet second) {
+        BitSet ids = (BitSet) first.clone();
+        ids.or(second);
+        return ids;
+    }
+
+    public static BitSet subtract(BitSet first, BitSet second) {
+        BitSet ids = (BitSet) first.clone();
+        ids.andNot(second);
+        return ids;
+    }
+
+    public static BitSet intersect(BitSet first, BitSet second) {
+        BitSet ids = (BitSet) first.clone();
+        ids.and(second);
+        return ids;
+    }
+
+    public static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {
+        List<T> elements = new ArrayList<>(first);
+        elements.addAll(second);
+        return elements;
+    }
+
+    /** Removes the elements that satisfy {@code predicate} from {@code elements}, and returns them. */
+    public static <T> List<T> extract(List<T> elements, Predicate<T> predicate) {
+        Map<Boolean, List<T>> parts = elements.stream().collect(Collectors.partitioningBy(predicate));
+        elements.clear();
+        elements.addAll(requireNonNull(parts.get(false)));
+        return requireNonNull(parts.get(true));
+    }
+}

@@ -1,0 +1,213 @@
+package dev.zaffre.sql.logical;
+
+import static dev.zaffre.plan.Expressions.findColumns;
+import static dev.zaffre.plan.Expressions.splitConjuncts;
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Builds simplified expressions from operands of the right types, and inspects expressions. */
+public final class Scalars {
+    public static final Literal TRUE = Literal.of(Type.BOOLEAN, true);
+    public static final Literal FALSE = Literal.of(Type.BOOLEAN, false);
+    public static final Literal NULL_BOOLEAN = new Literal(Type.BOOLEAN, null);
+
+    private static final int MAX_CALL_COUNT = 50_000;
+    private static final int MAX_DEPTH = 300;
+    private static final Set<ScalarFunction> INFALLIBLE_FUNCTIONS = Set.copyOf(concatenate(
+            EnumSet.range(ScalarFunction.AND, ScalarFunction.LEAST),
+            List.of(
+                    ScalarFunction.CONCAT,
+                    ScalarFunction.LENGTH,
+                    ScalarFunction.UPPER,
+                    ScalarFunction.LOWER,
+                    ScalarFunction.STARTS_WITH,
+                    ScalarFunction.ENDS_WITH,
+                    ScalarFunction.EXTRACT)));
+
+    private Scalars() {}
+
+    public static Expression call(ScalarFunction function, Type type, List<? extends Expression> arguments) {
+        return Simplifier.simplify(new Call(function, List.copyOf(arguments), type));
+    }
+
+    public static Expression call(ScalarFunction function, Type type, Expression... arguments) {
+        return call(function, type, List.of(arguments));
+    }
+
+    /** Returns a call of a BOOLEAN function. */
+    public static Expression test(ScalarFunction function, Expression... arguments) {
+        return call(function, Type.BOOLEAN, arguments);
+    }
+
+    public static Expression cast(Expression value, Type type) {
+        return value.type().equals(type) ? value : call(ScalarFunction.CAST, type, value);
+    }
+
+    public static Expression and(List<Expression> operands) {
+        return call(ScalarFunction.AND, Type.BOOLEAN, operands);
+    }
+
+    public static Expression or(List<Expression> operands) {
+        return call(ScalarFunction.OR, Type.BOOLEAN, operands);
+    }
+
+    public static Expression not(Expression operand) {
+        return test(ScalarFunction.NOT, operand);
+    }
+
+    public static Expression coalesce(Expression value, Expression fallback) {
+        return call(ScalarFunction.COALESCE, value.type(), value, fallback);
+    }
+
+    /** Returns {@code value} where {@code condition} is true, and NULL elsewhere. */
+    public static Expression choose(Expression condition, Expression value) {
+        return choose(condition, value, new Literal(value.type(), null));
+    }
+
+    public static Expression choose(Expression condition, Expression value, Expression otherwise) {
+        return call(ScalarFunction.CASE, value.type(), condition, value, otherwise);
+    }
+
+    public static Literal toLiteral(long value) {
+        return Literal.of(Type.BIGINT, value);
+    }
+
+    public static Literal toLiteral(String value) {
+        return new Literal(Type.VARCHAR, value);
+    }
+
+    public static boolean isNull(Expression expression) {
+        return expression instanceof Literal literal && literal.text() == null;
+    }
+
+    public static boolean isCall(Expression expression, ScalarFunction function) {
+        return expression instanceof Call call && call.function() == function;
+    }
+
+    public static boolean reads(Expression expression, BitSet columnIds) {
+        return findColumns(expression).intersects(columnIds);
+    }
+
+    public static boolean readsOnly(Expression expression, BitSet columnIds) {
+        return Relations.subtract(findColumns(expression), columnIds).isEmpty();
+    }
+
+    /** Returns conjuncts that are all true exactly when {@code predicate} is; none if it always is. */
+    public static List<Expression> toConjuncts(Expression predicate) {
+        Expression simplified = replaceNullWithFalse(predicate);
+        return simplified.equals(TRUE) ? List.of() : splitConjuncts(simplified);
+    }
+
+    private static Expression replaceNullWithFalse(Expression predicate) {
+        if (predicate instanceof Call call && (isCall(call, ScalarFunction.AND) || isCall(call, ScalarFunction.OR))) {
+            List<Expression> operands =
+                    call.arguments().stream().map(Scalars::replaceNullWithFalse).toList();
+            return operands.equals(call.arguments()) ? call : call(call.function(), Type.BOOLEAN, operands);
+        }
+        return isNull(predicate) ? FALSE : predicate;
+    }
+
+    /** Replaces the columns that {@code replacements} has, and simplifies the result. */
+    public static Expression substitute(
+            Expression expression, Map<ColumnReference, ? extends Expression> replacements) {
+        return checkSize(replace(expression, replacements));
+    }
+
+    public static List<Expression> substitute(
+            List<? extends Expression> expressions, Map<ColumnReference, ? extends Expression> replacements) {
+        return expressions.stream()
+                .map(expression -> substitute(expression, replacements))
+                .toList();
+    }
+
+    private static Expression replace(Expression expression, Map<ColumnReference, ? extends Expression> replacements) {
+        if (expression instanceof Call call) {
+            List<Expression> arguments = call.arguments().stream()
+                    .map(argument -> replace(argument, replacements))
+                    .toList();
+            return arguments.equals(call.arguments()) ? call : call(call.function(), call.type(), arguments);
+        }
+        Expression replacement = expression instanceof ColumnReference column ? replacements.get(column) : null;
+        return replacement == null ? expression : replacement;
+    }
+
+    /** Returns {@code expression}, or refuses it if repeated operands have made it too large to evaluate. */
+    public static Expression checkSize(Expression expression) {
+        spendCallBudget(expression, MAX_CALL_COUNT, 0);
+        return expression;
+    }
+
+    private static int spendCallBudget(Expression expression, int budget, int depth) {
+        if (!(expression instanceof Call call)) {
+            return budget;
+        }
+        if (budget == 0 || depth > MAX_DEPTH) {
+            throw invalid(
+                    "An expression expands to more than " + MAX_CALL_COUNT + " operations or " + MAX_DEPTH + " levels");
+        }
+        int remaining = budget - 1;
+        for (Expression argument : call.arguments()) {
+            remaining = spendCallBudget(argument, remaining, depth + 1);
+        }
+        return remaining;
+    }
+
+    /** Returns whether {@code predicate} is never true for a row whose {@code columnIds} are all NULL. */
+    public static boolean rejectsNulls(Expression predicate, BitSet columnIds) {
+        if (!(predicate instanceof Call call)) {
+            return propagatesNulls(predicate, columnIds);
+        }
+        return switch (call.function()) {
+            case AND -> call.arguments().stream().anyMatch(operand -> rejectsNulls(operand, columnIds));
+            case OR -> call.arguments().stream().allMatch(operand -> rejectsNulls(operand, columnIds));
+            case IS_NOT_NULL -> propagatesNulls(call.arguments().getFirst(), columnIds);
+            default -> propagatesNulls(call, columnIds);
+        };
+    }
+
+    /** Returns whether {@code expression} is NULL for a row whose {@code columnIds} are all NULL. */
+    public static boolean propagatesNulls(Expression expression, BitSet columnIds) {
+        return switch (expression) {
+            case ColumnReference column -> columnIds.get(column.index());
+            case Literal literal -> literal.text() == null;
+            case Call call ->
+                listStrictArguments(call).stream().anyMatch(argument -> propagatesNulls(argument, columnIds));
+        };
+    }
+
+    /** Returns the arguments that make {@code call} NULL when they are. */
+    static List<Expression> listStrictArguments(Call call) {
+        return switch (call.function()) {
+            case AND, OR, IS_NULL, IS_NOT_NULL, IS_NOT_DISTINCT_FROM, CASE, COALESCE, GREATEST, LEAST -> List.of();
+            case IN -> call.arguments().subList(0, 1);
+            default -> call.arguments();
+        };
+    }
+
+    /** Returns whether {@code expression} may raise an error, so that it must not move ahead of its guards. */
+    public static boolean canFail(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return false;
+        }
+        Type type = call.type();
+        boolean isInfallible = switch (call.function()) {
+            case CAST -> Types.isWidening(call.arguments().getFirst().type(), type);
+            case ADD, SUBTRACT, MULTIPLY -> type.kind() == Type.Kind.DECIMAL && type.precision() < Type.MAX_PRECISION;
+            case LIKE -> call.arguments().get(1) instanceof Literal;
+            default -> INFALLIBLE_FUNCTIONS.contains(call.function());
+        };
+        return !isInfallible || call.arguments().stream().anyMatch(Scalars::canFail);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.zaffre.sql.logical;
+
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Type;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The rules that relate types to each other. */
+public final class Types {
+    private Types() {}
+
+    public static boolean isExact(Type type) {
+        return type.isInteger() || type.kind() == Type.Kind.DECIMAL;
+    }
+
+    public static boolean isApproximate(Type type) {
+        return type.kind() == Type.Kind.REAL || type.kind() == Type.Kind.DOUBLE;
+    }
+
+    public static boolean isNumeric(Type type) {
+        return isExact(type) || isApproximate(type);
+    }
+
+    public static boolean isTemporal(Type type) {
+        return type.kind() == Type.Kind.DATE || type.kind() == Type.Kind.TIMESTAMP;
+    }
+
+    /** Returns the largest value of an exact type. */
+    public static BigDecimal getMaximum(Type type) {
+        return switch (type.kind()) {
+            case TINYINT -> BigDecimal.valueOf(Byte.MAX_VALUE);
+            case SMALLINT -> BigDecimal.valueOf(Short.MAX_VALUE);
+            case INTEGER -> BigDecimal.valueOf(Integer.MAX_VALUE);
+            case BIGINT -> BigDecimal.valueOf(Long.MAX_VALUE);
+            default -> new BigDecimal(BigInteger.TEN.pow(type.precision()).subtract(BigInteger.ONE), type.scale());
+        };
+    }
+
+    /** Returns the smallest value of an exact type. */
+    public static BigDecimal getMinimum(Type type) {
+        BigDecimal negated = getMaximum(type).negate();
+        return type.isInteger() ? negated.subtract(BigDecimal.ONE) : negated;
+    }
+
+    /** Returns the digits before the decimal point of an exact type. */
+    public static int countIntegerDigits(Type type) {
+        return type.isInteger() ? getMaximum(type).precision() : type.precision() - type.scale();
+    }
+
+    /** Returns the decimal type with these digits. Beyond the maximum precision it loses integer digits, never scale. */
+    public static Type createDecimal(int integerDigitCount, int scale) {
+        if (scale > Type.MAX_PRECISION) {
+            throw unsupported("The exact result needs " + scale + " decimal places; the maximum is "
+                    + Type.MAX_PRECISION + ". Round or cast an operand");
+        }
+        return Type.decimal(Math.clamp(integerDigitCount + scale, 1, Type.MAX_PRECISION), scale);
+    }
+
+    /** Returns the type that values of both types convert to implicitly; absent if there is none. */
+    public static @Nullable Type findCommonType(Type first, Type second) {
+        if (first.equals(second)) {
+            return first;
+        }
+        if (first.isInteger() && second.isInteger()) {
+            return first.kind().compareTo(second.kind()) > 0 ? first : second;
+        }
+        if (isExact(first) && isExact(second)) {
+            return createDecimal(
+                    Math.max(countIntegerDigits(first), countIntegerDigits(second)),
+                    Math.max(first.scale(), second.scale()));
+        }
+        if (isNumeric(first) && isNumeric(second)) {
+            return Type.DOUBLE;
+        }
+        return isTemporal(first) && isTemporal(second) ? Type.TIMESTAMP : null;
+    }
+
+    /** Returns whether equal values of two comparable types are stored alike, as join keys must be. */
+    public static boolean haveSameEncoding(Type first, Type second) {
+        return first.getLayout() == second.getLayout() && first.scale() == second.scale();
+    }
+
+    /** Returns whether a cast from {@code source} to {@code target} cannot fail. */
+    public static boolean isWidening(Type source, Type target) {
+        if (isExact(source) && isExact(target)) {
+            return target.scale() >= source.scale() && getMaximum(target).compareTo(getMaximum(source)) >= 0;
+        }
+        return target.equals(Type.VARCHAR) || target.equals(findCommonType(source, target));
+    }
+}

@@ -1,0 +1,296 @@
+package dev.zaffre.sql.optimizer;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Comparisons;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Expand;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relation.Union;
+import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relations;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates row counts from the statistics of tables, assuming uniform and independent columns. */
+public final class Estimator {
+    private static final double UNKNOWN_EQUALITY_SELECTIVITY = 0.05;
+    private static final double UNKNOWN_SELECTIVITY = 0.33;
+    private static final double UNKNOWN_DISTINCT_COUNT = 1e12;
+    private static final int UNKNOWN_STRING_SIZE = 32;
+    /** A table above the shared row limit gets a private image if its filter keeps less than this fraction. */
+    private static final double SELECTIVE_FRACTION = 0.25;
+
+    private static final Map<String, Integer> DAYS_PER_UNIT =
+            Map.of("day", 1, "week", 7, "month", 30, "quarter", 91, "year", 365);
+
+    private final Catalog catalog;
+    private final ColumnRegistry columns;
+    private final long sharedRowLimit;
+    private final IdentityHashMap<Relation, Double> rowCounts = new IdentityHashMap<>();
+
+    public Estimator(Catalog catalog, ColumnRegistry columns, long sharedRowLimit) {
+        this.catalog = catalog;
+        this.columns = columns;
+        this.sharedRowLimit = sharedRowLimit;
+    }
+
+    public double estimateRowCount(Relation relation) {
+        Double rowCount = rowCounts.get(relation);
+        if (rowCount == null) {
+            rowCount = Math.min(computeRowCount(relation), 1e18);
+            rowCounts.put(relation, rowCount);
+        }
+        return rowCount;
+    }
+
+    /** Returns whether a join should probe the shared image of the whole table of {@code scan}. */
+    public boolean shouldShareImage(Scan scan) {
+        return scan.table().lookupKey() == null
+                && (isShareable(scan.table())
+                        || estimateRowCount(scan)
+                                > SELECTIVE_FRACTION * scan.table().rowCount());
+    }
+
+    boolean isShareable(TableSchema table) {
+        return table.rowCount() <= sharedRowLimit;
+    }
+
+    /** Returns the bytes of a value of {@code column}. */
+    public int estimateSize(ColumnReference column) {
+        if (column.type().getLayout() != Layout.STRING) {
+            return column.type().getLayout().getWordCount() * Long.BYTES;
+        }
+        if (columns.findDefinition(column) instanceof ColumnReference source) {
+            return estimateSize(source);
+        }
+        ColumnRegistry.Origin origin = columns.findOrigin(column);
+        return origin == null ? UNKNOWN_STRING_SIZE : origin.column().averageSize() + Integer.BYTES;
+    }
+
+    private double computeRowCount(Relation relation) {
+        return switch (relation) {
+            case Scan scan -> estimateScan(scan);
+            case Values values -> values.rows().size();
+            case Filter filter -> estimateRowCount(filter.input()) * estimateSelectivity(filter.conjuncts());
+            case Extend extend -> estimateRowCount(extend.input());
+            case Expand expand ->
+                estimateRowCount(expand.input()) * expand.projectionLists().size();
+            case Aggregate aggregate -> estimateGroupCount(aggregate.input(), aggregate.keys());
+            case Sort sort -> Math.min(estimateRowCount(sort.input()), (double) sort.limit());
+            case Union union ->
+                union.inputs().stream().mapToDouble(this::estimateRowCount).sum();
+            case Join join -> {
+                double rowCount =
+                        estimateRowCount(join.left()) * estimateFanOut(join.kind(), join.right(), join.conditions());
+                yield join.kind().preservesRight() ? Math.max(rowCount, estimateRowCount(join.right())) : rowCount;
+            }
+        };
+    }
+
+    private double estimateScan(Scan scan) {
+        double rowCount = Math.max(1, (double) scan.table().rowCount() * estimateSelectivity(scan.filters()));
+        return scan.filters().isEmpty() || scan.table().lookupKey() != null
+                ? rowCount
+                : Math.min(rowCount, (double) Math.max(1, catalog.countCandidateRows(scan.toPlanNode(List.of()))));
+    }
+
+    /** Returns the rows that a join emits for each left row. */
+    double estimateFanOut(JoinKind kind, Relation right, List<Expression> conditions) {
+        BitSet rightIds = Relations.findOutputs(right);
+        List<Expression> residual = new ArrayList<>();
+        double keyCount = 1;
+        double rightLimit = countLargestTable(right);
+        for (Expression condition : conditions) {
+            JoinKey key = JoinKey.match(condition, rightIds);
+            if (key == null) {
+                residual.add(condition);
+            } else {
+                keyCount *= estimateDistinctCount(key.right());
+            }
+        }
+        double rightCount = estimateRowCount(right);
+        double matchCount = rightCount
+                / Math.min(keyCount, Math.max(1, Math.max(rightLimit, rightCount)))
+                * estimateSelectivity(residual);
+        return switch (kind) {
+            case INNER, RIGHT -> matchCount;
+            case LEFT, FULL -> Math.max(1, matchCount);
+            case SEMI -> Math.min(1, matchCount);
+            case ANTI -> Math.max(0.5, 1 - matchCount);
+            case MARK, NULL_AWARE_MARK -> 1;
+        };
+    }
+
+    /** Returns the row count of the largest stored or lookup table that {@code relation} reads. */
+    static double countLargestTable(Relation relation) {
+        return relation instanceof Scan scan
+                ? (double) scan.table().rowCount()
+                : Relations.listInputs(relation).stream()
+                        .mapToDouble(Estimator::countLargestTable)
+                        .max()
+                        .orElse(0);
+    }
+
+    /** Returns the number of distinct {@code keys} in {@code input}. */
+    double estimateGroupCount(Relation input, Collection<ColumnReference> keys) {
+        double combinationCount =
+                keys.stream().mapToDouble(this::estimateDistinctCount).reduce(1, (a, b) -> Math.min(a * b, 1e18));
+        return Math.max(1, combinationCount * -Math.expm1(-estimateRowCount(input) / combinationCount));
+    }
+
+    /** Returns the number of distinct values before any filter. */
+    double estimateDistinctCount(Expression value) {
+        if (value.type().equals(Type.BOOLEAN)) {
+            return 2;
+        }
+        if (!(value instanceof ColumnReference column)) {
+            return value instanceof Call call ? estimateDistinctResults(call) : 1;
+        }
+        ColumnRegistry.Origin origin = columns.findOrigin(column);
+        if (origin == null) {
+            Expression definition = columns.findDefinition(column);
+            return definition == null ? UNKNOWN_DISTINCT_COUNT : estimateDistinctCount(definition);
+        }
+        long distinctCount = origin.column().distinctCount();
+        return (double)
+                Math.max(1, distinctCount > 0 ? distinctCount : origin.table().rowCount());
+    }
+
+    private double estimateDistinctResults(Call call) {
+        List<Expression> arguments = call.arguments();
+        double product =
+                arguments.stream().mapToDouble(this::estimateDistinctCount).reduce(1, (a, b) -> a * b);
+        double bound = switch (call.function()) {
+            case CASE ->
+                IntStream.range(0, arguments.size())
+                        .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
+                        .mapToDouble(index -> estimateDistinctCount(arguments.get(index)))
+                        .sum();
+            case MODULO ->
+                arguments.getLast() instanceof Literal divisor && call.type().isInteger()
+                        ? Math.abs(toNumber(divisor))
+                        : product;
+            case EXTRACT -> "epoch".equals(((Literal) arguments.getFirst()).text()) ? product : 60;
+            case DATE_TRUNC ->
+                countDays(arguments.getLast()) / DAYS_PER_UNIT.getOrDefault(((Literal) arguments.getFirst()).text(), 0);
+            case CAST -> call.type().equals(Type.DATE) ? countDays(arguments.getFirst()) : product;
+            default -> product;
+        };
+        return Math.clamp(Math.min(product, bound), 1, UNKNOWN_DISTINCT_COUNT);
+    }
+
+    private double countDays(Expression time) {
+        ColumnRegistry.Origin origin = columns.findOrigin(time);
+        double width = origin == null
+                ? Double.NaN
+                : toNumber(origin.column().maximum()) - toNumber(origin.column().minimum());
+        return width >= 0 ? width + 1 : 3_650;
+    }
+
+    private double estimateSelectivity(List<Expression> conjuncts) {
+        double selectivity = 1;
+        // For each column, the fractions of its values that are below the lower and the upper bound.
+        Map<ColumnReference, double[]> ranges = new HashMap<>();
+        for (Expression conjunct : conjuncts) {
+            ColumnReference column = Comparisons.findComparedColumn(conjunct);
+            if (column == null
+                    || !narrowRange(
+                            ranges.computeIfAbsent(column, _ -> new double[] {0, 1}), column, (Call) conjunct)) {
+                selectivity *= estimateSelectivity(conjunct);
+            }
+        }
+        for (double[] range : ranges.values()) {
+            selectivity *= Math.max(0, range[1] - range[0]);
+        }
+        return selectivity;
+    }
+
+    /** Applies {@code comparison} to {@code range}, and returns whether it is a bound that the statistics can place. */
+    private boolean narrowRange(double[] range, ColumnReference column, Call comparison) {
+        ColumnRegistry.Origin origin = columns.findOrigin(column);
+        if (origin == null) {
+            return false;
+        }
+        double step = column.type().isInteger() || column.type().equals(Type.DATE) ? 1 : 0;
+        double minimum = toNumber(origin.column().minimum());
+        double width = toNumber(origin.column().maximum()) - minimum + step;
+        double below = (toNumber((Literal) comparison.arguments().getLast()) - minimum) / width;
+        if (!Double.isFinite(below)) {
+            return false;
+        }
+        switch (comparison.function()) {
+            case LESS_THAN -> range[1] = Math.min(range[1], below);
+            case LESS_THAN_OR_EQUAL -> range[1] = Math.min(range[1], below + step / width);
+            case GREATER_THAN -> range[0] = Math.max(range[0], below + step / width);
+            case GREATER_THAN_OR_EQUAL -> range[0] = Math.max(range[0], below);
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private double estimateSelectivity(Expression predicate) {
+        if (!(predicate instanceof Call call)) {
+            return 0.5;
+        }
+        List<Expression> arguments = call.arguments();
+        return switch (call.function()) {
+            case AND -> estimateSelectivity(arguments);
+            case OR ->
+                Math.min(
+                        1,
+                        arguments.stream()
+                                .mapToDouble(this::estimateSelectivity)
+                                .sum());
+            case NOT -> 1 - 0.9 * estimateSelectivity(arguments.getFirst());
+            case EQUAL, IN, IS_NOT_DISTINCT_FROM ->
+                Math.min(1, (arguments.size() - 1) * estimateEquality(arguments.getFirst()));
+            case NOT_EQUAL, IS_NOT_NULL -> 0.9;
+            case IS_NULL, LIKE -> 0.1;
+            default -> UNKNOWN_SELECTIVITY;
+        };
+    }
+
+    private double estimateEquality(Expression value) {
+        ColumnRegistry.Origin origin = columns.findOrigin(value);
+        return origin == null || origin.column().distinctCount() == 0
+                ? UNKNOWN_EQUALITY_SELECTIVITY
+                : 1.0 / (double) origin.column().distinctCount();
+    }
+
+    /** Returns the position of {@code literal} on a number line, with times in days; NaN if it has none. */
+    private static double toNumber(@Nullable Literal literal) {
+        return switch (literal == null ? null : literal.getValue()) {
+            case Number number -> number.doubleValue();
+            case LocalDate date -> (double) date.toEpochDay();
+            case LocalDateTime time -> (double) time.toEpochSecond(ZoneOffset.UTC) / 86_400;
+            case null, default -> Double.NaN;
+        };
+    }
+}

@@ -1,0 +1,99 @@
+package dev.zaffre.sql.optimizer;
+
+import static dev.zaffre.plan.Expressions.splitConjuncts;
+import static dev.zaffre.sql.logical.Scalars.and;
+import static dev.zaffre.sql.logical.Scalars.isCall;
+import static dev.zaffre.sql.logical.Scalars.or;
+import static dev.zaffre.sql.logical.Scalars.readsOnly;
+import static dev.zaffre.sql.logical.Scalars.test;
+
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Comparisons;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Derives redundant filters that reduce an input before it is joined. */
+record ImpliedFilters(ColumnRegistry columns, Estimator estimator) {
+    /** Returns the comparisons with literals that follow from {@code conjuncts}, as b = 1 does from a = b and a = 1. */
+    List<Expression> transferAcrossEqualities(List<Expression> conjuncts) {
+        Map<ColumnReference, List<ColumnReference>> equalColumns = new HashMap<>();
+        for (Expression conjunct : conjuncts) {
+            if (conjunct instanceof Call call
+                    && call.function() == ScalarFunction.EQUAL
+                    && call.arguments().getFirst() instanceof ColumnReference first
+                    && call.arguments().getLast() instanceof ColumnReference second
+                    && Types.haveSameEncoding(first.type(), second.type())) {
+                equalColumns.computeIfAbsent(first, _ -> new ArrayList<>()).add(second);
+                equalColumns.computeIfAbsent(second, _ -> new ArrayList<>()).add(first);
+            }
+        }
+        List<Expression> implied = new ArrayList<>();
+        for (Expression conjunct : conjuncts) {
+            ColumnReference source = Comparisons.findComparedColumn(conjunct);
+            if (source != null) {
+                findClosure(source, equalColumns).stream()
+                        .filter(target -> isWorthFiltering(source, target))
+                        .map(target -> retarget((Call) conjunct, target))
+                        .filter(filter -> !conjuncts.contains(filter))
+                        .forEach(implied::add);
+            }
+        }
+        return implied;
+    }
+
+    /** Returns, for each disjunction whose every branch constrains {@code columnIds}, the OR of those constraints. */
+    static List<Expression> restrictDisjunctions(List<Expression> conjuncts, BitSet columnIds) {
+        return conjuncts.stream()
+                .filter(conjunct -> isCall(conjunct, ScalarFunction.OR))
+                .map(disjunction -> or(((Call) disjunction)
+                        .arguments().stream()
+                                .map(branch -> and(splitConjuncts(branch).stream()
+                                        .filter(part -> readsOnly(part, columnIds) && !Scalars.canFail(part))
+                                        .toList()))
+                                .toList()))
+                .flatMap(restricted -> Scalars.toConjuncts(restricted).stream())
+                .toList();
+    }
+
+    private static Expression retarget(Call comparison, ColumnReference target) {
+        if (comparison.function() != ScalarFunction.IN) {
+            return test(comparison.function(), target, comparison.arguments().getLast());
+        }
+        return or(Comparisons.listEqualValues(comparison).stream()
+                .map(value -> test(ScalarFunction.EQUAL, target, value))
+                .toList());
+    }
+
+    private static List<ColumnReference> findClosure(
+            ColumnReference source, Map<ColumnReference, List<ColumnReference>> equalColumns) {
+        List<ColumnReference> reached = new ArrayList<>(List.of(source));
+        for (int i = 0; i < reached.size(); i++) {
+            for (ColumnReference neighbor : equalColumns.getOrDefault(reached.get(i), List.of())) {
+                if (!reached.contains(neighbor)) {
+                    reached.add(neighbor);
+                }
+            }
+        }
+        return reached.subList(1, reached.size());
+    }
+
+    /** A filter on the key of a shared image or a lookup table only repeats what the probe does. */
+    private boolean isWorthFiltering(ColumnReference source, ColumnReference target) {
+        ColumnRegistry.Origin from = columns.findOrigin(source);
+        ColumnRegistry.Origin to = columns.findOrigin(target);
+        if (from == null || to == null || from.table().lookupKey() != null) {
+            return true;
+        }
+        return to.table().lookupKey() == null
+                && (to.table().rowCount() >= from.table().rowCount() || !estimator.isShareable(to.table()));
+    }
+}

@@ -1,0 +1,122 @@
+package dev.zaffre.sql.optimizer;
+
+import static dev.zaffre.sql.logical.Scalars.choose;
+import static dev.zaffre.sql.logical.Scalars.substitute;
+import static dev.zaffre.sql.logical.Scalars.test;
+
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Decomposition;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A tree of joins, taken apart into the pieces that may be applied to a probe chain in any order. */
+final class JoinGraph {
+    /** A join that keeps, drops or extends left rows. It is valid wherever the columns of its conditions are available. */
+    record Step(
+            JoinKind kind,
+            Relation right,
+            List<Expression> conditions,
+            @Nullable ColumnReference mark) {}
+
+    /** The inputs of the inner joins. */
+    final List<Relation> leaves = new ArrayList<>();
+
+    final List<Step> steps = new ArrayList<>();
+    final List<Expression> conjuncts = new ArrayList<>();
+    /** The computed columns, which move above all joins so that tables behind them are joined directly. */
+    final Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+
+    private final ColumnRegistry columns;
+    private final Predicate<Join> isMovable;
+
+    /** Takes {@code root} apart, down to the joins that are not {@code isMovable}. */
+    JoinGraph(Join root, ColumnRegistry columns, Predicate<Join> isMovable) {
+        this.columns = columns;
+        this.isMovable = isMovable;
+        add(root);
+    }
+
+    private void add(Relation relation) {
+        Decomposition parts = Decomposition.of(relation);
+        if (parts.base() instanceof Join join && isMovable.test(join)) {
+            addJoin(join);
+        } else if (parts.base() instanceof Scan) {
+            leaves.add(parts.base());
+        } else {
+            leaves.add(relation);
+            return;
+        }
+        conjuncts.addAll(inline(parts.conjuncts()));
+        parts.assignments().forEach((column, value) -> assignments.put(column, substitute(value, assignments)));
+    }
+
+    private void addJoin(Join join) {
+        add(join.left());
+        if (join.kind() == JoinKind.INNER) {
+            add(join.right());
+            conjuncts.addAll(inline(join.conditions()));
+        } else if (!addAsKeySource(join)) {
+            steps.add(createStep(join));
+        }
+    }
+
+    /** Turns {@code lookup_key IN (query)} into an inner join with the distinct values, which then drive the lookups. */
+    private boolean addAsKeySource(Join join) {
+        List<JoinKey> keys = JoinKey.list(inline(join.conditions()), Relations.findOutputs(join.right()));
+        if (join.kind() != JoinKind.SEMI
+                || join.conditions().size() != 1
+                || keys.isEmpty()
+                || leaves.stream()
+                        .noneMatch(leaf -> leaf instanceof Scan scan
+                                && keys.getFirst().left().equals(scan.findLookupKey()))) {
+            return false;
+        }
+        JoinKey key = keys.getFirst();
+        ColumnReference value = columns.create(key.right());
+        leaves.add(new Aggregate(new Extend(join.right(), Map.of(value, key.right())), List.of(value), Map.of()));
+        conjuncts.add(test(((Call) join.conditions().getFirst()).function(), key.left(), value));
+        return true;
+    }
+
+    private Step createStep(Join join) {
+        List<Expression> conditions = inline(join.conditions());
+        Decomposition right = Decomposition.of(join.right());
+        if (right.base() instanceof Scan scan && right.conjuncts().isEmpty()) {
+            List<Expression> scanConditions = right.inlineConjuncts(conditions);
+            List<JoinKey> keys = JoinKey.list(scanConditions, Relations.findOutputs(scan));
+            if (!keys.isEmpty()
+                    && keys.stream().allMatch(key -> !key.nullSafe() && key.right() instanceof ColumnReference)) {
+                if (join.kind() == JoinKind.LEFT) {
+                    Expression isMatched =
+                            test(ScalarFunction.IS_NOT_NULL, keys.getFirst().right());
+                    right.assignments().forEach((column, value) -> assignments.put(column, choose(isMatched, value)));
+                }
+                return new Step(join.kind(), scan, scanConditions, join.mark());
+            }
+        }
+        return new Step(join.kind(), join.right(), conditions, join.mark());
+    }
+
+    private List<Expression> inline(List<Expression> predicates) {
+        return substitute(predicates, assignments).stream()
+                .flatMap(predicate -> Scalars.toConjuncts(predicate).stream())
+                .toList();
+    }
+}

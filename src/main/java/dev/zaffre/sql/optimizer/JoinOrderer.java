@@ -1,0 +1,262 @@
+package dev.zaffre.sql.optimizer;
+
+import static dev.zaffre.sql.logical.Scalars.readsOnly;
+import static dev.zaffre.sql.logical.Scalars.test;
+
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Comparisons;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.optimizer.JoinGraph.Step;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the largest input of each group of joins its probe chain, and applies the others greedily, selective ones first. */
+final class JoinOrderer {
+    /** Added to the fan-out of a step, to rank it after the steps of the classes before it. */
+    private static final double LOOKUP_PENALTY = 1e3;
+
+    private static final double CROSS_JOIN_PENALTY = 1e9;
+
+    private final ColumnRegistry columns;
+    private final Estimator estimator;
+    private final UniqueKeys uniqueKeys;
+
+    JoinOrderer(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+        this.columns = columns;
+        this.estimator = estimator;
+        this.uniqueKeys = uniqueKeys;
+    }
+
+    Relation order(Relation relation) {
+        return switch (relation) {
+            case Join join when isMovable(join) -> buildChain(new JoinGraph(join, columns, this::isMovable));
+            case Join join -> chooseSides(join.withInputs(order(join.left()), order(join.right())));
+            case Scan scan -> supplyConstantKeys(scan);
+            default -> Relations.mapInputs(relation, this::order);
+        };
+    }
+
+    private boolean isMovable(Join join) {
+        return switch (join.kind()) {
+            case INNER, SEMI, ANTI, MARK -> true;
+            case LEFT -> !shouldSwap(join);
+            case RIGHT, FULL, NULL_AWARE_MARK -> false;
+        };
+    }
+
+    /** Returns whether the right side of an outer join should probe. It is then evaluated twice. */
+    private boolean shouldSwap(Join join) {
+        return Relations.isRepeatable(join.right())
+                && (prefersProbe(join.right(), join.left(), join.conditions())
+                        || (join.kind() == JoinKind.FULL && !Relations.isRepeatable(join.left())));
+    }
+
+    private Relation chooseSides(Join join) {
+        if (join.kind() == JoinKind.NULL_AWARE_MARK) {
+            return removeDuplicateMatches(join);
+        }
+        return join.kind() == JoinKind.LEFT || shouldSwap(join)
+                ? new Join(
+                        join.kind() == JoinKind.LEFT ? JoinKind.RIGHT : JoinKind.FULL,
+                        join.right(),
+                        join.left(),
+                        join.conditions())
+                : join;
+    }
+
+    /** Joins a lookup table whose filter lists its keys with those keys. */
+    private Relation supplyConstantKeys(Scan scan) {
+        ColumnReference key = scan.findLookupKey();
+        for (Expression filter : scan.filters()) {
+            List<Literal> values = Comparisons.listEqualValues(filter);
+            if (key != null && !values.isEmpty() && key.equals(Comparisons.findComparedColumn(filter))) {
+                ColumnReference value = columns.create(key);
+                List<Expression> otherFilters = scan.filters().stream()
+                        .filter(other -> !other.equals(filter))
+                        .toList();
+                return new Join(
+                        JoinKind.INNER,
+                        new Values(
+                                List.of(value),
+                                values.stream().distinct().map(List::of).toList()),
+                        new Scan(scan.table(), scan.columns(), otherFilters),
+                        List.of(test(ScalarFunction.EQUAL, value, key)));
+            }
+        }
+        return scan;
+    }
+
+    private Relation buildChain(JoinGraph graph) {
+        List<Relation> leaves = graph.leaves.stream().map(this::order).collect(Collectors.toCollection(ArrayList::new));
+        List<Step> steps =
+                graph.steps.stream().map(this::orderRightSide).collect(Collectors.toCollection(ArrayList::new));
+        List<Expression> conjuncts = graph.conjuncts;
+        int probeIndex = IntStream.range(0, leaves.size())
+                .reduce((best, next) -> prefersProbe(leaves.get(next), leaves.get(best), conjuncts) ? next : best)
+                .orElseThrow();
+        Relation chain = leaves.remove(probeIndex);
+        while (true) {
+            BitSet availableIds = Relations.findOutputs(chain);
+            chain = Relations.filter(
+                    chain, Relations.extract(conjuncts, conjunct -> readsOnly(conjunct, availableIds)));
+            if (leaves.isEmpty() && steps.isEmpty()) {
+                return Relations.extend(chain, graph.assignments);
+            }
+            Step next = chooseStep(availableIds, leaves, steps, conjuncts);
+            if (next.kind() == JoinKind.INNER) {
+                leaves.remove(next.right());
+                conjuncts.removeAll(next.conditions());
+            } else {
+                steps.remove(next);
+            }
+            chain = apply(chain, next);
+        }
+    }
+
+    private Step orderRightSide(Step step) {
+        return findLookupKey(step) != null
+                ? step
+                : new Step(step.kind(), order(step.right()), step.conditions(), step.mark());
+    }
+
+    private Step chooseStep(BitSet availableIds, List<Relation> leaves, List<Step> steps, List<Expression> conjuncts) {
+        Stream<Step> innerJoins = leaves.stream().map(leaf -> {
+            BitSet ids = Relations.unite(availableIds, Relations.findOutputs(leaf));
+            return new Step(
+                    JoinKind.INNER,
+                    leaf,
+                    conjuncts.stream()
+                            .filter(conjunct -> readsOnly(conjunct, ids))
+                            .toList(),
+                    null);
+        });
+        Stream<Step> readySteps = steps.stream().filter(step -> {
+            BitSet ids = Relations.unite(availableIds, Relations.findOutputs(step.right()));
+            return step.conditions().stream().allMatch(condition -> readsOnly(condition, ids));
+        });
+        return Stream.concat(innerJoins, readySteps)
+                .map(step -> Map.entry(step, rank(step)))
+                .min(Map.Entry.comparingByValue())
+                .orElseThrow()
+                .getKey();
+    }
+
+    private double rank(Step step) {
+        double fanOut = estimator.estimateFanOut(step.kind(), step.right(), step.conditions());
+        if (isLookup(step.right())) {
+            return findLookupKey(step) == null ? Double.MAX_VALUE : LOOKUP_PENALTY + fanOut;
+        }
+        boolean isCrossJoin = JoinKey.list(step.conditions(), Relations.findOutputs(step.right()))
+                        .isEmpty()
+                && estimator.estimateRowCount(step.right()) > 1;
+        return isCrossJoin ? CROSS_JOIN_PENALTY + fanOut : fanOut;
+    }
+
+    private Relation apply(Relation chain, Step step) {
+        Join join = new Join(step.kind(), chain, step.right(), step.conditions(), step.mark());
+        if (step.kind().emitsRightColumns()) {
+            return join;
+        }
+        ColumnReference lookupKey = findLookupKey(step);
+        if (lookupKey == null) {
+            return removeDuplicateMatches(join);
+        }
+        // A key has at most one row, so a lookup's existence tests are plain joins.
+        Relation lookup = new Join(
+                step.kind() == JoinKind.SEMI ? JoinKind.INNER : JoinKind.LEFT, chain, step.right(), step.conditions());
+        if (step.mark() != null) {
+            return new Extend(lookup, Map.of(step.mark(), test(ScalarFunction.IS_NOT_NULL, lookupKey)));
+        }
+        return step.kind() == JoinKind.SEMI
+                ? lookup
+                : new Filter(lookup, List.of(test(ScalarFunction.IS_NULL, lookupKey)));
+    }
+
+    /** Shrinks the right side of a join that only tests for existence, unless it is a dimension with a shared image. */
+    private Relation removeDuplicateMatches(Join join) {
+        Relation right = join.right();
+        List<ColumnReference> keys =
+                columns.list(Relations.intersect(Relations.findIds(join.conditions()), Relations.findOutputs(right)));
+        if (keys.isEmpty()) {
+            return join.withInputs(join.left(), new Sort(right, List.of(), 0, 1));
+        }
+        boolean hasDuplicates = estimator.estimateRowCount(right) > 2 * estimator.estimateGroupCount(right, keys)
+                || (right instanceof Scan scan && !estimator.isShareable(scan.table()));
+        boolean isDimension = right instanceof Scan scan
+                && estimator.isShareable(scan.table())
+                && scan.table().rowCount() < Estimator.countLargestTable(join.left());
+        return hasDuplicates && !isDimension && !uniqueKeys.hasAtMostOneMatch(join)
+                ? join.withInputs(join.left(), new Aggregate(right, keys, Map.of()))
+                : join;
+    }
+
+    /** Returns whether {@code candidate} should probe {@code other} rather than be built into an image. */
+    private boolean prefersProbe(Relation candidate, Relation other, List<Expression> conditions) {
+        if (isDimensionOf(other, candidate, conditions) || isDimensionOf(candidate, other, conditions)) {
+            return isDimensionOf(other, candidate, conditions);
+        }
+        int comparison = Double.compare(measure(candidate), measure(other));
+        return comparison == 0
+                ? estimator.estimateRowCount(candidate) > estimator.estimateRowCount(other)
+                : comparison > 0;
+    }
+
+    /** Returns whether {@code table} is joined on a key of its own to a result of a larger table, however small that result. */
+    private boolean isDimensionOf(Relation table, Relation result, List<Expression> conditions) {
+        if (!(table instanceof Scan scan)
+                || isLookup(scan)
+                || result instanceof Scan
+                || !estimator.isShareable(scan.table())) {
+            return false;
+        }
+        BitSet resultIds = Relations.findOutputs(result);
+        double rowCount = (double) scan.table().rowCount();
+        return rowCount < Estimator.countLargestTable(result)
+                && JoinKey.list(conditions, Relations.findOutputs(scan)).stream()
+                        .anyMatch(key -> readsOnly(key.left(), resultIds)
+                                && 2 * estimator.estimateDistinctCount(key.right()) >= rowCount);
+    }
+
+    /** Returns the rows that an image of {@code relation} would hold. A table's filter does not shrink its shared image. */
+    private double measure(Relation relation) {
+        return switch (relation) {
+            case Scan scan -> isLookup(scan) ? -1 : (double) scan.table().rowCount();
+            case Filter filter -> measure(filter.input());
+            case Extend extend -> measure(extend.input());
+            case Join join ->
+                Math.max(measure(join.left()), join.kind().emitsRightColumns() ? measure(join.right()) : -1);
+            default -> estimator.estimateRowCount(relation);
+        };
+    }
+
+    private static boolean isLookup(Relation relation) {
+        return relation instanceof Scan scan && scan.table().lookupKey() != null;
+    }
+
+    /** Returns the key column if {@code step} joins a lookup table on it. */
+    private static @Nullable ColumnReference findLookupKey(Step step) {
+        JoinKey key = JoinKey.findLookupKey(step.right(), step.conditions());
+        return key == null ? null : (ColumnReference) key.right();
+    }
+}

@@ -1,0 +1,179 @@
+package dev.zaffre.sql.optimizer;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.FALSE;
+import static dev.zaffre.sql.logical.Scalars.TRUE;
+import static dev.zaffre.sql.logical.Scalars.not;
+import static dev.zaffre.sql.logical.Scalars.readsOnly;
+import static dev.zaffre.sql.logical.Scalars.substitute;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Comparisons;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relation.Union;
+import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Moves each conjunct to the lowest node that can evaluate it, and simplifies the joins that it passes. */
+final class PredicatePushdown {
+    private final ColumnRegistry columns;
+    private final ImpliedFilters impliedFilters;
+
+    PredicatePushdown(ColumnRegistry columns, Estimator estimator) {
+        this.columns = columns;
+        this.impliedFilters = new ImpliedFilters(columns, estimator);
+    }
+
+    /** Returns the rows of {@code relation} that pass {@code conjuncts}. */
+    Relation push(Relation relation, List<Expression> conjuncts) {
+        if (conjuncts.contains(FALSE)) {
+            return createEmpty(relation);
+        }
+        return switch (relation) {
+            case Scan scan ->
+                new Scan(scan.table(), scan.columns(), orderByCost(concatenate(scan.filters(), conjuncts)));
+            case Filter filter -> push(filter.input(), concatenate(filter.conjuncts(), conjuncts));
+            case Extend extend ->
+                new Extend(push(extend.input(), rewrite(conjuncts, extend.assignments())), extend.assignments());
+            case Sort sort when sort.limit() == 0 -> createEmpty(sort);
+            case Sort sort when !sort.dropsRows() -> Relations.mapInputs(sort, input -> push(input, conjuncts));
+            case Aggregate aggregate when !aggregate.keys().isEmpty() -> pushIntoAggregate(aggregate, conjuncts);
+            case Union union -> pushIntoUnion(union, conjuncts);
+            case Join join -> pushIntoJoin(join, conjuncts);
+            default -> stop(relation, conjuncts);
+        };
+    }
+
+    private Relation createEmpty(Relation relation) {
+        return new Values(columns.list(Relations.findOutputs(relation)), List.of());
+    }
+
+    private Relation stop(Relation relation, List<Expression> conjuncts) {
+        return Relations.filter(Relations.mapInputs(relation, input -> push(input, List.of())), conjuncts);
+    }
+
+    private Relation pushIntoAggregate(Aggregate aggregate, List<Expression> conjuncts) {
+        BitSet keyIds = Relations.findIds(aggregate.keys());
+        List<Expression> remaining = new ArrayList<>(conjuncts);
+        List<Expression> onKeys =
+                Relations.extract(remaining, conjunct -> readsOnly(conjunct, keyIds) && !Scalars.canFail(conjunct));
+        return Relations.filter(Relations.mapInputs(aggregate, input -> push(input, onKeys)), remaining);
+    }
+
+    private Relation pushIntoUnion(Union union, List<Expression> conjuncts) {
+        List<Relation> inputs = new ArrayList<>();
+        for (int i = 0; i < union.inputs().size(); i++) {
+            Map<ColumnReference, Expression> sources = new HashMap<>();
+            for (int j = 0; j < union.columns().size(); j++) {
+                sources.put(union.columns().get(j), union.inputColumns().get(i).get(j));
+            }
+            inputs.add(push(union.inputs().get(i), rewrite(conjuncts, sources)));
+        }
+        return new Union(inputs, union.columns(), union.inputColumns());
+    }
+
+    private Relation pushIntoJoin(Join join, List<Expression> conjuncts) {
+        ColumnReference mark = join.mark();
+        if (mark != null
+                && (conjuncts.contains(mark) || (join.kind() == JoinKind.MARK && conjuncts.contains(not(mark))))) {
+            boolean isSemi = conjuncts.contains(mark);
+            Relation filtering =
+                    new Join(isSemi ? JoinKind.SEMI : JoinKind.ANTI, join.left(), join.right(), join.conditions());
+            return push(new Extend(filtering, Map.of(mark, isSemi ? TRUE : FALSE)), conjuncts);
+        }
+        Join narrowed = narrowOuterJoin(join, conjuncts);
+        return switch (narrowed.kind()) {
+            case INNER -> pushIntoInnerJoin(narrowed, conjuncts);
+            case RIGHT, FULL -> stop(narrowed, conjuncts);
+            default -> pushIntoLeftSide(narrowed, conjuncts);
+        };
+    }
+
+    /** Drops the NULL-extended rows of an outer join that {@code conjuncts} would reject. */
+    private static Join narrowOuterJoin(Join join, List<Expression> conjuncts) {
+        if (join.kind() != JoinKind.LEFT && join.kind() != JoinKind.FULL) {
+            return join;
+        }
+        boolean keepsLeft = !rejectsNulls(conjuncts, join.right());
+        boolean keepsRight = join.kind() == JoinKind.FULL && !rejectsNulls(conjuncts, join.left());
+        if (keepsRight) {
+            return keepsLeft ? join : new Join(JoinKind.LEFT, join.right(), join.left(), join.conditions());
+        }
+        return new Join(keepsLeft ? JoinKind.LEFT : JoinKind.INNER, join.left(), join.right(), join.conditions());
+    }
+
+    private static boolean rejectsNulls(List<Expression> conjuncts, Relation side) {
+        BitSet ids = Relations.findOutputs(side);
+        return conjuncts.stream().anyMatch(conjunct -> Scalars.rejectsNulls(conjunct, ids));
+    }
+
+    private Relation pushIntoInnerJoin(Join join, List<Expression> conjuncts) {
+        BitSet leftIds = Relations.findOutputs(join.left());
+        BitSet rightIds = Relations.findOutputs(join.right());
+        List<Expression> conditions = concatenate(join.conditions(), conjuncts);
+        conditions.addAll(impliedFilters.transferAcrossEqualities(conditions));
+        List<Expression> onLeft = Relations.extract(conditions, conjunct -> readsOnly(conjunct, leftIds));
+        List<Expression> onRight = Relations.extract(conditions, conjunct -> readsOnly(conjunct, rightIds));
+        onLeft.addAll(ImpliedFilters.restrictDisjunctions(conditions, leftIds));
+        onRight.addAll(ImpliedFilters.restrictDisjunctions(conditions, rightIds));
+        return new Join(JoinKind.INNER, push(join.left(), onLeft), push(join.right(), onRight), conditions);
+    }
+
+    /** Pushes into a join that emits each left row, or not, depending on its matches. */
+    private Relation pushIntoLeftSide(Join join, List<Expression> conjuncts) {
+        BitSet leftIds = Relations.findOutputs(join.left());
+        BitSet rightIds = Relations.findOutputs(join.right());
+        List<Expression> remaining = new ArrayList<>(conjuncts);
+        List<Expression> onLeft = Relations.extract(remaining, conjunct -> readsOnly(conjunct, leftIds));
+        List<Expression> conditions = new ArrayList<>(join.conditions());
+        List<Expression> onRight = new ArrayList<>();
+        if (join.kind() != JoinKind.NULL_AWARE_MARK) {
+            onRight.addAll(Relations.extract(conditions, condition -> readsOnly(condition, rightIds)));
+            impliedFilters.transferAcrossEqualities(concatenate(conditions, onLeft)).stream()
+                    .filter(implied -> readsOnly(implied, rightIds))
+                    .forEach(onRight::add);
+        }
+        return Relations.filter(
+                new Join(join.kind(), push(join.left(), onLeft), push(join.right(), onRight), conditions, join.mark()),
+                remaining);
+    }
+
+    private static List<Expression> rewrite(List<Expression> conjuncts, Map<ColumnReference, Expression> replacements) {
+        return substitute(conjuncts, replacements).stream()
+                .flatMap(conjunct -> Scalars.toConjuncts(conjunct).stream())
+                .toList();
+    }
+
+    /** Puts cheap conjuncts first. Those that can fail stay last and in order, so that their guards precede them. */
+    private static List<Expression> orderByCost(List<Expression> conjuncts) {
+        return conjuncts.stream()
+                .distinct()
+                .sorted(Comparator.comparingInt(PredicatePushdown::rankCost))
+                .toList();
+    }
+
+    private static int rankCost(Expression conjunct) {
+        ColumnReference column = Comparisons.findComparedColumn(conjunct);
+        if (column != null) {
+            return column.type().getLayout() == Layout.STRING ? 1 : 0;
+        }
+        return Scalars.canFail(conjunct) ? 3 : 2;
+    }
+}

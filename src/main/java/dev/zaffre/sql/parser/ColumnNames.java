@@ -1,0 +1,89 @@
+package dev.zaffre.sql.parser;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+
+/** Gives output columns the names that PostgreSQL does. Those may repeat, whereas Calcite needs unique aliases. */
+final class ColumnNames {
+    private static final String ANONYMOUS = "?column?";
+    private static final Pattern OPERATOR_NAME = Pattern.compile("and|or|not|in|i?like|(not|is|between) .*|\\W.*");
+
+    private final Map<String, String> namesByAlias = new HashMap<>();
+
+    /** Returns the name of a normalized select item that has no alias. */
+    static String deriveName(SqlNode expression) {
+        if (expression instanceof SqlIdentifier identifier) {
+            return identifier.names.getLast();
+        }
+        if (expression instanceof SqlSelect select) {
+            return select.getSelectList().getFirst() instanceof SqlCall alias
+                    ? deriveName(alias.operand(1))
+                    : ANONYMOUS;
+        }
+        if (!(expression instanceof SqlCall call)) {
+            return ANONYMOUS;
+        }
+        if (call.isA(Set.of(SqlKind.FILTER, SqlKind.ORDER_BY))
+                || call.getOperator().getName().equals(OpaqueFunction.SUBQUERY)) {
+            return deriveName(call.operand(0));
+        }
+        return switch (Operation.find(call.getOperator())) {
+            case Operation.Cast cast -> {
+                String operandName = deriveName(call.operand(0));
+                yield operandName.equals(ANONYMOUS) ? cast.target().name() : operandName;
+            }
+            case Operation.Named named
+            when !OPERATOR_NAME.matcher(named.name()).matches() -> named.name().replace(" from", "");
+            case null, default -> ANONYMOUS;
+        };
+    }
+
+    /** Returns an alias for {@code name} that is not in {@code usedAliases}, and adds it to them. */
+    String createAlias(String name, Set<String> usedAliases) {
+        String alias = usedAliases.contains(name.toLowerCase(Locale.ROOT)) ? name + "\n" + usedAliases.size() : name;
+        usedAliases.add(alias.toLowerCase(Locale.ROOT));
+        namesByAlias.put(alias, name);
+        return alias;
+    }
+
+    /** Returns the names of the output columns of a validated query. */
+    List<String> listNames(SqlNode query) {
+        return switch (query) {
+            case SqlSelect select ->
+                select.getSelectList().stream().map(this::getName).toList();
+            case SqlWith with -> listNames(with.body);
+            case SqlCall values
+            when values.getKind() == SqlKind.VALUES ->
+                IntStream.rangeClosed(1, values.<SqlCall>operand(0).operandCount())
+                        .mapToObj(ordinal -> "column" + ordinal)
+                        .toList();
+            default -> listNames(((SqlCall) query).operand(0));
+        };
+    }
+
+    private String getName(SqlNode item) {
+        String alias = requireNonNull(SqlValidatorUtil.alias(item));
+        // The expansion of a star numbers repeated names.
+        if (!namesByAlias.containsKey(alias) && SqlUtil.stripAs(item) instanceof SqlIdentifier column) {
+            alias = column.names.getLast();
+        }
+        return alias.startsWith("EXPR$")
+                ? "column" + (Integer.parseInt(alias.substring("EXPR$".length())) + 1)
+                : namesByAlias.getOrDefault(alias, alias);
+    }
+}

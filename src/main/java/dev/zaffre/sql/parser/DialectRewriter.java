@@ -1,0 +1,272 @@
+package dev.zaffre.sql.parser;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.sql.parser.RewrittenSql.Line;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Rewrites PostgreSQL's spelling into a subset that Calcite parses correctly. Names are quoted, strings are left empty
+ * (their content stays in the token), functions with keyword arguments become ordinary calls, and every cast becomes
+ * the subscript {@code [0]}, which has the precedence of {@code ::}.
+ */
+final class DialectRewriter {
+    private static final int MAX_NESTING_DEPTH = 64;
+    /** Calcite's parser needs quadratic time and linear stack for a chain of operators. */
+    private static final int MAX_OPERATOR_CHAIN_LENGTH = 5_000;
+
+    private static final Set<String> OPERATORS =
+            Set.of("and", "or", "not", "is", "+", "-", "*", "/", "%", "||", "::", "union", "intersect", "except");
+    private static final Set<String> LITERAL_TYPES =
+            Set.of("date", "time", "timestamp", "timestamptz", "decimal", "numeric");
+    private static final Pattern INTERVAL_UNIT =
+            Pattern.compile("(year|quarter|month|week|day|hour|minute|second|millisecond|microsecond)s?");
+
+    /** An open parenthesis or CASE. */
+    private static final class Group {
+        final String functionName;
+        boolean hasSeparator;
+        int operatorCount;
+
+        Group(String functionName) {
+            this.functionName = functionName;
+        }
+    }
+
+    private final List<Token> tokens;
+    private final List<Line> lines = new ArrayList<>();
+    private final Deque<Group> groups = new ArrayDeque<>(List.of(new Group("")));
+    private int index;
+
+    private DialectRewriter(List<Token> tokens) {
+        this.tokens = tokens;
+    }
+
+    static RewrittenSql rewrite(List<Token> tokens) {
+        DialectRewriter rewriter = new DialectRewriter(tokens);
+        while (rewriter.index < tokens.size()) {
+            rewriter.rewriteToken(tokens.get(rewriter.index++));
+        }
+        return new RewrittenSql(rewriter.lines);
+    }
+
+    private void rewriteToken(Token token) {
+        if (OPERATORS.contains(token.text()) && ++groups.getFirst().operatorCount > MAX_OPERATOR_CHAIN_LENGTH) {
+            throw token.position()
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "An expression has more than " + MAX_OPERATOR_CHAIN_LENGTH + " operators");
+        }
+        switch (token.kind()) {
+            case WORD -> rewriteWord(token);
+            case QUOTED_NAME -> emitName(token.text(), token);
+            case STRING, BINARY_STRING -> emit("''", token);
+            case NUMBER -> emit(token.text(), token);
+            case SYMBOL -> rewriteSymbol(token);
+            case END -> emit(";", token);
+        }
+    }
+
+    private void rewriteSymbol(Token token) {
+        switch (token.text()) {
+            case "(" -> {
+                openGroup("", token);
+                emit("(", token);
+            }
+            case ")" -> {
+                closeGroup(token);
+                emit(")", token);
+            }
+            case "::" -> emitCast(readTypeName(), token);
+            case "!=" -> emit("<>", token);
+            case ",", ".", "+", "-", "*", "/", "%", "||", "=", "<>", "<", "<=", ">", ">=" -> emit(token.text(), token);
+            case ";" -> throw token.position().createError(ErrorCode.INVALID_SQL, "Only one statement is allowed");
+            case "[", "~", "^", "&", "|", "?", "$" ->
+                throw token.position()
+                        .createError(ErrorCode.UNSUPPORTED, "The symbol '" + token.text() + "' is not supported");
+            default -> throw token.createSyntaxError();
+        }
+    }
+
+    private void rewriteWord(Token word) {
+        Token previous = peek(-2);
+        if (!previous.is(".") && (rewriteSeparator(word) || rewriteLiteral(word) || rewriteFunction(word))) {
+            return;
+        }
+        if (previous.is("as") && word.is("materialized") && peek(0).is("(")) {
+            return;
+        }
+        if (!Keywords.isKeyword(previous, word, peek(0))) {
+            emitName(word.text(), word);
+            return;
+        }
+        if (word.is("case")) {
+            openGroup("", word);
+        } else if (word.is("end")) {
+            closeGroup(word);
+        }
+        emit(word.text(), word);
+    }
+
+    /** Rewrites a keyword that separates the arguments of the enclosing function. */
+    private boolean rewriteSeparator(Token word) {
+        Group group = groups.getFirst();
+        switch (group.functionName + " " + word.text()) {
+            case "cast as" -> {
+                emit(")", word);
+                emitCast(readTypeName(), word);
+                if (!peek(0).is(")")) {
+                    throw peek(0).createSyntaxError();
+                }
+            }
+            case "extract from", "substring from", "position in" -> emit(",", word);
+            case "substring for" -> emit(group.hasSeparator ? "," : ", 1,", word);
+            case "trim from" -> emit(",", word);
+            default -> {
+                return false;
+            }
+        }
+        group.hasSeparator = true;
+        return true;
+    }
+
+    private boolean rewriteLiteral(Token word) {
+        Token value = peek(0);
+        if (word.is("interval")) {
+            return rewriteInterval(word);
+        }
+        if (LITERAL_TYPES.contains(word.text()) && value.kind() == Token.Kind.STRING) {
+            index++;
+            emit("''", value);
+            emitCast(new TypeName(word.text(), List.of()), word);
+            return true;
+        }
+        if (word.isAnyOf("current_date", "current_timestamp", "localtimestamp") && !value.is("(")) {
+            emitName(word.text(), word);
+            emit("()", word);
+            return true;
+        }
+        return false;
+    }
+
+    private boolean rewriteInterval(Token word) {
+        Token value = peek(0);
+        boolean hasUnit = peek(1).kind() == Token.Kind.WORD
+                && INTERVAL_UNIT.matcher(peek(1).text()).matches();
+        if (value.kind() != Token.Kind.STRING && !(value.kind() == Token.Kind.NUMBER && hasUnit)) {
+            return false;
+        }
+        String text = hasUnit ? value.text() + " " + peek(1).text() : value.text();
+        index += hasUnit ? 2 : 1;
+        if (hasUnit && peek(0).is("(") && peek(2).is(")")) {
+            // The precision of the leading field, as in INTERVAL '90' DAY (3), has no effect.
+            index += 3;
+        }
+        emit("''", new Token(Token.Kind.STRING, text, value.position()));
+        emitCast(new TypeName("interval", List.of()), word);
+        return true;
+    }
+
+    private boolean rewriteFunction(Token word) {
+        if (!peek(0).is("(") || !word.isAnyOf("cast", "extract", "substring", "position", "trim")) {
+            return false;
+        }
+        index++;
+        openGroup(word.text(), word);
+        if (word.is("cast")) {
+            emit("((", word);
+            return true;
+        }
+        emitName(word.is("trim") ? readTrimFunctionName() : word.text(), word);
+        emit("(", word);
+        if (word.is("extract") && peek(0).kind() == Token.Kind.WORD) {
+            emit("''", tokens.get(index++));
+        }
+        return true;
+    }
+
+    /** Returns a name such as {@code ltrim}, or {@code ltrim from} if the characters precede the string. */
+    private String readTrimFunctionName() {
+        String name = peek(0).is("leading") ? "ltrim" : peek(0).is("trailing") ? "rtrim" : "btrim";
+        index += peek(0).isAnyOf("leading", "trailing", "both") ? 1 : 0;
+        if (peek(0).is("from")) {
+            index++;
+            return name;
+        }
+        for (int distance = 0, depth = 0; depth >= 0 && peek(distance).kind() != Token.Kind.END; distance++) {
+            if (depth == 0 && peek(distance).is("from")) {
+                return name + " from";
+            }
+            depth += peek(distance).is("(") ? 1 : peek(distance).is(")") ? -1 : 0;
+        }
+        return name;
+    }
+
+    private TypeName readTypeName() {
+        Token name = peek(0);
+        if (!name.isName()) {
+            throw name.createSyntaxError();
+        }
+        index += peek(1).isAnyOf("precision", "varying") ? 2 : 1;
+        List<Integer> parameters = new ArrayList<>();
+        if (peek(0).is("(")) {
+            do {
+                if (!peek(1).text().matches("\\d{1,9}")) {
+                    throw peek(1).createSyntaxError();
+                }
+                parameters.add(Integer.valueOf(peek(1).text()));
+                index += 2;
+            } while (peek(0).is(","));
+            if (!peek(0).is(")")) {
+                throw peek(0).createSyntaxError();
+            }
+            index++;
+        }
+        if (peek(0).is("without") && peek(1).is("time") && peek(2).is("zone")) {
+            index += 3;
+        }
+        return new TypeName(name.text(), parameters);
+    }
+
+    private void openGroup(String functionName, Token token) {
+        if (groups.size() > MAX_NESTING_DEPTH) {
+            throw token.position()
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "The query is nested more than " + MAX_NESTING_DEPTH + " levels deep");
+        }
+        groups.push(new Group(functionName));
+    }
+
+    private void closeGroup(Token token) {
+        if (groups.size() == 1) {
+            throw token.createSyntaxError();
+        }
+        groups.pop();
+    }
+
+    /** Returns the token at {@code distance} from the next unread one; END outside the query. */
+    private Token peek(int distance) {
+        int position = index + distance;
+        return position >= 0 && position < tokens.size() ? tokens.get(position) : tokens.getLast();
+    }
+
+    private void emitName(String name, Token token) {
+        if (name.isEmpty() || name.indexOf('\n') >= 0 || name.indexOf('\r') >= 0) {
+            throw token.position().createError(ErrorCode.INVALID_SQL, "A name is empty or contains a line break");
+        }
+        emit('"' + name.replace("\"", "\"\"") + '"', token);
+    }
+
+    private void emitCast(TypeName target, Token token) {
+        lines.add(new Line("[0]", token, target));
+    }
+
+    private void emit(String text, Token token) {
+        lines.add(new Line(text, token, null));
+    }
+}

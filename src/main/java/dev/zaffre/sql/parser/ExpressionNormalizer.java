@@ -1,0 +1,204 @@
+package dev.zaffre.sql.parser;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.Expression.Literal;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.fun.SqlCase;
+
+/** Replaces every operator, function and literal of a parsed expression with an opaque one. */
+final class ExpressionNormalizer {
+    private static final int MAX_DEPTH = 256;
+    private static final int MAX_NODE_COUNT = 500_000;
+
+    private final RewrittenSql source;
+    private final UnaryOperator<SqlNode> queryNormalizer;
+    private final Map<Literal, OpaqueFunction> constants = new HashMap<>();
+    private int depth;
+    private int nodeCount;
+
+    ExpressionNormalizer(RewrittenSql source, UnaryOperator<SqlNode> queryNormalizer) {
+        this.source = source;
+        this.queryNormalizer = queryNormalizer;
+    }
+
+    /** Normalizes an expression in a position where Calcite requires a BOOLEAN. */
+    SqlNode normalizeCondition(SqlNode node) {
+        return createCall(OpaqueFunction.CONDITION, node, List.of(normalize(node)));
+    }
+
+    SqlNode normalize(SqlNode node) {
+        return descend(node, () -> switch (node) {
+            case SqlIdentifier identifier when !identifier.isStar() -> identifier;
+            case SqlLiteral literal -> normalizeLiteral(literal);
+            case SqlCall query
+            when query.isA(SqlKind.QUERY) ->
+                createCall(OpaqueFunction.SUBQUERY, query, List.of(queryNormalizer.apply(query)));
+            case SqlCase choice -> normalizeCase(choice);
+            case SqlCall call -> normalizeCall(call);
+            default -> throw source.getLine(node).token().createSyntaxError();
+        });
+    }
+
+    /** Runs {@code step} one level deeper, within the limits that protect the stack and the planning time. */
+    SqlNode descend(SqlNode node, Supplier<SqlNode> step) {
+        if (++depth > MAX_DEPTH || ++nodeCount > MAX_NODE_COUNT) {
+            throw source.getPosition(node)
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "The query has more than " + MAX_DEPTH + " levels or " + MAX_NODE_COUNT + " terms");
+        }
+        SqlNode result = step.get();
+        depth--;
+        return result;
+    }
+
+    private SqlNode normalizeCall(SqlCall call) {
+        String name = call.getOperator().getName().toLowerCase(Locale.ROOT);
+        return switch (call.getKind()) {
+            case AND, OR -> createCall(name, call, normalizeAll(flattenChain(call)));
+            case ITEM -> {
+                RewrittenSql.Line line = source.getLine(call.operand(1));
+                TypeName target = requireNonNull(line.castTarget());
+                yield new OpaqueFunction(
+                                "cast " + target,
+                                new Operation.Cast(target, line.token().position()))
+                        .createCall(call.getParserPosition(), normalize(call.operand(0)));
+            }
+            case FILTER -> {
+                SqlNode aggregate = normalize(call.operand(0));
+                if (!(aggregate instanceof SqlCall function
+                        && function.getOperator().isAggregator())) {
+                    throw source.getPosition(call)
+                            .createError(ErrorCode.INVALID_SQL, "FILTER requires an aggregate function");
+                }
+                yield call.getOperator()
+                        .createCall(call.getParserPosition(), aggregate, normalizeCondition(call.operand(1)));
+            }
+            case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
+            case LITERAL_CHAIN -> throw source.getLine(call.operand(1)).token().createSyntaxError();
+            default -> normalizeFunction(name, call);
+        };
+    }
+
+    private SqlNode normalizeQuantifiedComparison(String name, SqlCall call) {
+        SqlNode value = normalize(call.operand(0));
+        SqlNode candidates = call.operand(1);
+        if (candidates instanceof SqlNodeList list) {
+            List<SqlNode> operands = normalizeAll(list);
+            operands.addFirst(value);
+            return createCall(name, call, operands);
+        }
+        String quantifiedName = name.equals("in") ? "= some" : name.equals("not in") ? "<> all" : name;
+        return createCall(quantifiedName, call, List.of(value, normalize(candidates)));
+    }
+
+    private SqlNode normalizeFunction(String name, SqlCall call) {
+        if (!OpaqueAggregate.NAMES.contains(name)) {
+            if (call.getFunctionQuantifier() != null) {
+                throw source.getPosition(call)
+                        .createError(ErrorCode.UNSUPPORTED, "The aggregate function " + name + " is not supported");
+            }
+            return createCall(name, call, normalizeAll(call.getOperandList()));
+        }
+        boolean countsRows = name.equals("count")
+                && call.operandCount() == 1
+                && call.operand(0) instanceof SqlIdentifier identifier
+                && identifier.isStar()
+                && identifier.names.size() == 1;
+        return new OpaqueAggregate(new Operation.Named(name, source.getPosition(call)))
+                .createCall(
+                        call.getFunctionQuantifier(),
+                        call.getParserPosition(),
+                        countsRows ? List.<SqlNode>of() : normalizeAll(call.getOperandList()));
+    }
+
+    private SqlNode normalizeCase(SqlCase choice) {
+        List<SqlNode> operands = new ArrayList<>();
+        for (int i = 0; i < choice.getWhenOperands().size(); i++) {
+            operands.add(normalize(choice.getWhenOperands().get(i)));
+            operands.add(normalize(choice.getThenOperands().get(i)));
+        }
+        operands.add(normalize(requireNonNull(choice.getElseOperand())));
+        return createCall("case", choice, operands);
+    }
+
+    /** Returns the operands of a left-deep chain of one operator, without recursion. */
+    private static List<SqlNode> flattenChain(SqlCall chain) {
+        List<SqlNode> operands = new ArrayList<>();
+        SqlNode rest = chain;
+        while (rest instanceof SqlCall link && link.getKind() == chain.getKind()) {
+            operands.add(link.operand(1));
+            rest = link.operand(0);
+        }
+        operands.add(rest);
+        return operands.reversed();
+    }
+
+    private SqlNode normalizeLiteral(SqlLiteral literal) {
+        Token token = source.getLine(literal).token();
+        Literal value = switch (literal.getTypeName()) {
+            case NULL -> new Literal(Type.VARCHAR, null);
+            case BOOLEAN -> Literal.of(Type.BOOLEAN, literal.getValue());
+            case CHAR -> readString(token);
+            default -> readNumber((SqlNumericLiteral) literal, token);
+        };
+        return constants
+                .computeIfAbsent(
+                        value, _ -> new OpaqueFunction("constant " + constants.size(), new Operation.Constant(value)))
+                .createCall(literal.getParserPosition());
+    }
+
+    private static Literal readString(Token token) {
+        if (token.kind() != Token.Kind.BINARY_STRING) {
+            return new Literal(Type.VARCHAR, token.text());
+        }
+        if (token.text().length() % 2 != 0 || !token.text().chars().allMatch(HexFormat::isHexDigit)) {
+            throw token.createSyntaxError();
+        }
+        return new Literal(Type.VARBINARY, token.text().toLowerCase(Locale.ROOT));
+    }
+
+    private static Literal readNumber(SqlNumericLiteral literal, Token token) {
+        BigDecimal value = literal.getValueAs(BigDecimal.class);
+        int precision = Math.max(value.precision(), value.scale());
+        if (!literal.isExact() || precision > Type.MAX_PRECISION) {
+            if (Double.isInfinite(value.doubleValue())) {
+                throw token.position().createError(ErrorCode.INVALID_SQL, "The number " + value + " is out of range");
+            }
+            return Literal.of(Type.DOUBLE, value.doubleValue());
+        }
+        int bitCount = value.unscaledValue().bitLength();
+        if (literal.isInteger() && bitCount < Long.SIZE) {
+            return Literal.of(bitCount < Integer.SIZE ? Type.INTEGER : Type.BIGINT, value.longValueExact());
+        }
+        return Literal.of(Type.decimal(precision, value.scale()), value);
+    }
+
+    private List<SqlNode> normalizeAll(List<SqlNode> nodes) {
+        return nodes.stream().map(this::normalize).collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private SqlNode createCall(String name, SqlNode original, List<SqlNode> operands) {
+        return new OpaqueFunction(name, new Operation.Named(name, source.getPosition(original)))
+                .createCall(original.getParserPosition(), operands);
+    }
+}

@@ -1,0 +1,45 @@
+package dev.zaffre.sql.parser;
+
+import java.util.Set;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.SqlAggFunction;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.util.Optionality;
+
+/** An aggregate function that Calcite only knows to be one. See {@link OpaqueFunction}. */
+final class OpaqueAggregate extends SqlAggFunction {
+    static final Set<String> NAMES = Set.of(("count sum min max avg any_value bool_and bool_or every grouping"
+                    + " stddev stddev_samp stddev_pop variance var_samp var_pop")
+            .split(" "));
+
+    private final Operation.Named operation;
+
+    OpaqueAggregate(Operation.Named operation) {
+        super(
+                operation.name(),
+                null,
+                SqlKind.OTHER_FUNCTION,
+                binding -> OpaqueFunction.createValueType(binding.getTypeFactory()),
+                null,
+                OperandTypes.VARIADIC,
+                SqlFunctionCategory.SYSTEM,
+                false,
+                false,
+                Optionality.FORBIDDEN);
+        this.operation = operation;
+    }
+
+    Operation getOperation() {
+        return operation;
+    }
+
+    @Override
+    public RelDataType deriveType(SqlValidator validator, SqlValidatorScope scope, SqlCall call) {
+        return OpaqueFunction.deriveCallType(validator, scope, call);
+    }
+}

@@ -1,0 +1,64 @@
+package dev.zaffre.sql.parser;
+
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
+
+/**
+ * A scalar operator that Calcite can neither type, coerce, fold nor simplify, because its rules differ from
+ * PostgreSQL's. Calcite compares operators by name, ignoring case.
+ */
+final class OpaqueFunction extends SqlFunction {
+    static final String CONDITION = "condition";
+    static final String SUBQUERY = "subquery";
+
+    private final Operation operation;
+
+    OpaqueFunction(String name, Operation operation) {
+        super(
+                name,
+                SqlKind.OTHER_FUNCTION,
+                binding -> createType(binding.getTypeFactory(), name),
+                null,
+                OperandTypes.VARIADIC,
+                SqlFunctionCategory.SYSTEM);
+        this.operation = operation;
+    }
+
+    /** Returns the type that Calcite sees for every column and every value. */
+    static RelDataType createValueType(RelDataTypeFactory typeFactory) {
+        return typeFactory.createTypeWithNullability(typeFactory.createSqlType(SqlTypeName.ANY), true);
+    }
+
+    /** Resolves the names in the operands of {@code call}, without a search for an overload. */
+    static RelDataType deriveCallType(SqlValidator validator, SqlValidatorScope scope, SqlCall call) {
+        SqlValidatorScope operandScope = scope.getOperandScope(call);
+        call.getOperandList().forEach(operand -> validator.deriveType(operandScope, operand));
+        return createType(validator.getTypeFactory(), call.getOperator().getName());
+    }
+
+    private static RelDataType createType(RelDataTypeFactory typeFactory, String name) {
+        return name.equals(CONDITION) ? typeFactory.createSqlType(SqlTypeName.BOOLEAN) : createValueType(typeFactory);
+    }
+
+    Operation getOperation() {
+        return operation;
+    }
+
+    @Override
+    public RelDataType deriveType(SqlValidator validator, SqlValidatorScope scope, SqlCall call) {
+        return deriveCallType(validator, scope, call);
+    }
+
+    @Override
+    public boolean argumentMustBeScalar(int ordinal) {
+        return false;
+    }
+}

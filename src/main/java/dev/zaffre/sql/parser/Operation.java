@@ -1,0 +1,34 @@
+package dev.zaffre.sql.parser;
+
+import dev.zaffre.plan.Expression.Literal;
+import java.util.List;
+import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.sql.SqlOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The meaning of a call in the relational tree, which Calcite treats as opaque. */
+public sealed interface Operation {
+    /** A constant. A string or NULL has the type VARCHAR until its context gives it another. */
+    record Constant(Literal literal) implements Operation {}
+
+    /** An operator, function or aggregate, by its lower-case name, such as {@code +}, {@code not like} or {@code sum}. */
+    record Named(String name, Position position) implements Operation {}
+
+    /** A cast of the only operand. */
+    record Cast(TypeName target, Position position) implements Operation {}
+
+    /**
+     * A subquery. The operands of its call are the values of the enclosing query that it reads; inside {@code query},
+     * they are the dynamic parameters {@code parameterIndexes}.
+     */
+    record Subquery(RelRoot query, List<Integer> parameterIndexes, Position position) implements Operation {}
+
+    /** Returns the operation of {@code operator}; absent for the operators that Calcite adds for USING and NATURAL. */
+    static @Nullable Operation find(SqlOperator operator) {
+        return switch (operator) {
+            case OpaqueFunction function -> function.getOperation();
+            case OpaqueAggregate aggregate -> aggregate.getOperation();
+            default -> null;
+        };
+    }
+}

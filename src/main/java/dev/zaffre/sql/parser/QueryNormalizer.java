@@ -1,0 +1,158 @@
+package dev.zaffre.sql.parser;
+
+import dev.zaffre.common.ErrorCode;
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a parsed query with opaque expressions, and names its output columns. */
+final class QueryNormalizer {
+    private final RewrittenSql source;
+    private final ColumnNames columnNames;
+    private final ExpressionNormalizer expressions;
+
+    QueryNormalizer(RewrittenSql source, ColumnNames columnNames) {
+        this.source = source;
+        this.columnNames = columnNames;
+        this.expressions = new ExpressionNormalizer(source, this::normalize);
+    }
+
+    /** Normalizes a query or an item of FROM. */
+    SqlNode normalize(SqlNode node) {
+        return expressions.descend(node, () -> switch (node) {
+            case SqlIdentifier table -> table;
+            case SqlSelect select -> normalizeSelect(select);
+            case SqlOrderBy sort ->
+                new SqlOrderBy(
+                        sort.getParserPosition(),
+                        normalize(sort.query),
+                        mapList(sort.orderList, this::normalizeKey),
+                        checkRowCount(sort.offset),
+                        checkRowCount(sort.fetch));
+            case SqlWith with -> {
+                SqlWith copy = SqlNode.clone(with);
+                copy.withList = mapList(with.withList, this::normalize);
+                copy.body = normalize(with.body);
+                yield copy;
+            }
+            case SqlWithItem item -> {
+                SqlWithItem copy = SqlNode.clone(item);
+                copy.query = normalize(item.query);
+                yield copy;
+            }
+            case SqlJoin join -> normalizeJoin(join);
+            default -> normalizeOperator((SqlCall) node);
+        });
+    }
+
+    private SqlNode normalizeOperator(SqlCall call) {
+        return switch (call.getKind()) {
+            case UNION, INTERSECT, EXCEPT, AS -> mapOperands(call, this::normalize);
+            case VALUES -> mapOperands(call, row -> mapOperands((SqlCall) row, expressions::normalize));
+            default ->
+                throw source.getPosition(call).createError(ErrorCode.UNSUPPORTED, "Table functions are not supported");
+        };
+    }
+
+    private SqlNode normalizeSelect(SqlSelect select) {
+        SqlSelect copy = SqlNode.clone(select);
+        Set<String> aliases = new HashSet<>();
+        copy.setSelectList(mapList(select.getSelectList(), item -> normalizeSelectItem(item, aliases)));
+        if (select.getFrom() != null) {
+            copy.setFrom(normalize(select.getFrom()));
+        }
+        if (select.getWhere() != null) {
+            copy.setWhere(expressions.normalizeCondition(select.getWhere()));
+        }
+        if (select.getGroup() != null) {
+            copy.setGroupBy(mapList(select.getGroup(), this::normalizeKey));
+        }
+        if (select.getHaving() != null) {
+            copy.setHaving(expressions.normalizeCondition(select.getHaving()));
+        }
+        return copy;
+    }
+
+    private SqlNode normalizeSelectItem(SqlNode item, Set<String> aliases) {
+        if (item instanceof SqlIdentifier identifier && identifier.isStar()) {
+            return item;
+        }
+        SqlNode expression = expressions.normalize(SqlUtil.stripAs(item));
+        String name = item.getKind() == SqlKind.AS
+                ? ((SqlCall) item).<SqlIdentifier>operand(1).getSimple()
+                : ColumnNames.deriveName(expression);
+        SqlParserPos position = item.getParserPosition();
+        return SqlStdOperatorTable.AS.createCall(
+                position, expression, new SqlIdentifier(columnNames.createAlias(name, aliases), position));
+    }
+
+    private SqlNode normalizeJoin(SqlJoin join) {
+        SqlNode condition = join.getCondition();
+        return new SqlJoin(
+                join.getParserPosition(),
+                normalize(join.getLeft()),
+                join.isNaturalNode(),
+                join.getJoinTypeNode(),
+                normalize(join.getRight()),
+                join.getConditionTypeNode(),
+                condition == null || condition instanceof SqlNodeList
+                        ? condition
+                        : expressions.normalizeCondition(condition));
+    }
+
+    /** Normalizes an item of GROUP BY or ORDER BY, where an integer is the ordinal of an output column. */
+    private SqlNode normalizeKey(SqlNode key) {
+        if (key instanceof SqlNodeList emptyGroupingSet) {
+            return emptyGroupingSet;
+        }
+        if (key instanceof SqlNumericLiteral ordinal && ordinal.isInteger()) {
+            if (ordinal.getValueAs(BigDecimal.class).toBigInteger().bitLength() >= Integer.SIZE) {
+                throw source.getPosition(key).createError(ErrorCode.INVALID_SQL, "Ordinal out of range");
+            }
+            return key;
+        }
+        return switch (key.getKind()) {
+            case DESCENDING, NULLS_FIRST, NULLS_LAST, ROLLUP, CUBE, GROUPING_SETS, ROW ->
+                mapOperands((SqlCall) key, this::normalizeKey);
+            default -> expressions.normalize(key);
+        };
+    }
+
+    private @Nullable SqlNode checkRowCount(@Nullable SqlNode count) {
+        if (count != null
+                && !(count instanceof SqlNumericLiteral number
+                        && number.isInteger()
+                        && number.getValueAs(BigDecimal.class).toBigInteger().bitLength() < Long.SIZE)) {
+            throw source.getPosition(count)
+                    .createError(ErrorCode.INVALID_SQL, "LIMIT and OFFSET require a BIGINT constant, not " + count);
+        }
+        return count;
+    }
+
+    private static SqlNode mapOperands(SqlCall call, UnaryOperator<SqlNode> mapper) {
+        return call.getOperator()
+                .createCall(
+                        call.getParserPosition(),
+                        call.getOperandList().stream().map(mapper).toList());
+    }
+
+    static SqlNodeList mapList(SqlNodeList list, UnaryOperator<SqlNode> mapper) {
+        return new SqlNodeList(list.stream().map(mapper).toList(), list.getParserPosition());
+    }
+}

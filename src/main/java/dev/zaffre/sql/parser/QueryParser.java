@@ -1,0 +1,98 @@
+package dev.zaffre.sql.parser;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import java.util.Collections;
+import java.util.List;
+import org.apache.calcite.config.CalciteConnectionConfig;
+import org.apache.calcite.config.CalciteConnectionProperty;
+import org.apache.calcite.jdbc.CalciteSchema;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rel.type.RelDataTypeSystem;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
+import org.apache.calcite.sql.validate.SqlValidator;
+
+/**
+ * Parses, validates and converts queries over one list of tables with Calcite, which resolves names, stars, scopes and
+ * grouping. Types and the meaning of expressions are left to the binder. Thread-safe.
+ */
+public final class QueryParser {
+    private static final SqlParser.Config PARSER_CONFIG =
+            SqlParser.config().withConformance(NameValidator.CONFORMANCE).withIdentifierMaxLength(Integer.MAX_VALUE);
+    private static final CalciteConnectionConfig CONNECTION_CONFIG =
+            CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false");
+
+    /** A table as Calcite sees it. */
+    static final class CatalogTable extends AbstractTable {
+        final TableSchema schema;
+
+        CatalogTable(TableSchema schema) {
+            this.schema = schema;
+        }
+
+        @Override
+        public RelDataType getRowType(RelDataTypeFactory typeFactory) {
+            return typeFactory.createStructType(
+                    Collections.nCopies(schema.columns().size(), OpaqueFunction.createValueType(typeFactory)),
+                    schema.columns().stream().map(TableColumn::name).toList());
+        }
+    }
+
+    private final CalciteSchema rootSchema = CalciteSchema.createRootSchema(false, false);
+
+    public QueryParser(List<TableSchema> tables) {
+        tables.forEach(table -> rootSchema.add(table.name(), new CatalogTable(table)));
+    }
+
+    /** Returns the query that {@code tokens} spell, or throws INVALID_SQL or UNSUPPORTED. */
+    public ParsedQuery parse(List<Token> tokens) {
+        RewrittenSql source = DialectRewriter.rewrite(tokens);
+        ColumnNames columnNames = new ColumnNames();
+        CalciteCatalogReader catalogReader = new CalciteCatalogReader(
+                rootSchema, List.of(), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
+        SqlValidator validator = new NameValidator(catalogReader);
+        try {
+            SqlNode query = validator.validate(new QueryNormalizer(source, columnNames).normalize(parseText(source)));
+            return new ParsedQuery(
+                    new RelationConverter(validator, catalogReader).convert(query), columnNames.listNames(query));
+        } catch (CalciteContextException e) {
+            throw source.getLine(e.getPosLine())
+                    .token()
+                    .position()
+                    .createError(ErrorCode.INVALID_SQL, describeValidationError(e));
+        }
+    }
+
+    private static SqlNode parseText(RewrittenSql source) {
+        try {
+            SqlNode statement = SqlParser.create(source.getText(), PARSER_CONFIG)
+                    .parseStmtList()
+                    .getFirst();
+            if (!statement.isA(SqlKind.QUERY)) {
+                throw source.getLine(statement).token().createSyntaxError();
+            }
+            return statement;
+        } catch (SqlParseException e) {
+            SqlParserPos position = e.getPos();
+            throw source.getLine(position == null ? 1 : position.getEndLineNum())
+                    .token()
+                    .createSyntaxError();
+        }
+    }
+
+    private static String describeValidationError(CalciteContextException error) {
+        return String.valueOf(requireNonNull(error.getCause()).getMessage()).replaceFirst("^Object '", "Table '");
+    }
+}

@@ -1,0 +1,124 @@
+package dev.zaffre.sql.physical;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.FALSE;
+import static dev.zaffre.sql.logical.Scalars.TRUE;
+import static dev.zaffre.sql.logical.Scalars.choose;
+import static dev.zaffre.sql.logical.Scalars.coalesce;
+import static dev.zaffre.sql.logical.Scalars.test;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relations;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The image that a join probes.
+ *
+ * @param layout the column at each position of the image
+ * @param probeKeys for each key of the image, the value of the probe side that it must equal
+ * @param filter selects the rows of a shared image that take part
+ * @param residual the conditions that are not keys
+ */
+record BuildSide(
+        int imageId,
+        List<ColumnReference> layout,
+        List<Expression> probeKeys,
+        @Nullable Expression filter,
+        List<Expression> residual) {
+    /** Adds the image for the right side of {@code join}, with the columns {@code outputs}, to the plan. */
+    static BuildSide create(Fragmenter fragmenter, Join join, List<ColumnReference> outputs) {
+        BitSet rightIds = Relations.findOutputs(join.right());
+        Map<Expression, Expression> probeKeysByBuildKey = new LinkedHashMap<>();
+        List<Expression> residual = new ArrayList<>();
+        for (Expression condition : join.conditions()) {
+            JoinKey key = JoinKey.match(condition, rightIds);
+            if (key == null || !addKey(key, probeKeysByBuildKey)) {
+                residual.add(condition);
+            }
+        }
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        // One order of the keys lets all queries share one image.
+        Map<ColumnReference, Expression> keys = new TreeMap<>(Comparator.comparingInt(ColumnReference::index));
+        probeKeysByBuildKey.forEach(
+                (buildKey, probeKey) -> keys.put(fragmenter.columns.assign(buildKey, assignments), probeKey));
+        BitSet payloadIds = Relations.intersect(Relations.findIds(concatenate(outputs, residual)), rightIds);
+        if (keys.isEmpty() && payloadIds.isEmpty()) {
+            // An image has at least one column.
+            payloadIds.set(fragmenter.columns.assign(TRUE, assignments).index());
+        }
+        Scan table = join.right() instanceof Scan scan
+                        && assignments.isEmpty()
+                        && fragmenter.estimator.shouldShareImage(scan)
+                        && (scan.filters().isEmpty() || join.kind() != JoinKind.NULL_AWARE_MARK)
+                ? scan
+                : null;
+        List<Expression> filters = table == null ? List.of() : table.filters();
+        payloadIds.or(Relations.findIds(filters));
+        payloadIds.andNot(Relations.findIds(keys.keySet()));
+        List<ColumnReference> layout = concatenate(keys.keySet(), fragmenter.columns.list(payloadIds));
+        List<Integer> keyPositions = IntStream.range(0, keys.size()).boxed().toList();
+        int imageId = fragmenter.builder.addImage(id -> table == null
+                ? new ImageSpec.QueryImage(
+                        id,
+                        fragmenter.createNestedPlan(Relations.extend(join.right(), assignments), layout),
+                        keyPositions)
+                : new ImageSpec.TableImage(
+                        id,
+                        table.table().name(),
+                        table.table().version(),
+                        layout.stream().map(table::describeColumn).toList(),
+                        keyPositions));
+        return new BuildSide(
+                imageId, layout, List.copyOf(keys.values()), RowStream.toPositions(filters, layout), residual);
+    }
+
+    /** Adds {@code key} and returns true, unless its build side is a key already. */
+    private static boolean addKey(JoinKey key, Map<Expression, Expression> probeKeysByBuildKey) {
+        Map<Expression, Expression> pairs = new LinkedHashMap<>();
+        if (key.nullSafe()) {
+            Literal placeholder = createPlaceholder(key.right().type());
+            Expression probeKey = key.convertLeft();
+            pairs.put(test(ScalarFunction.IS_NULL, key.right()), test(ScalarFunction.IS_NULL, key.left()));
+            pairs.put(
+                    coalesce(key.right(), placeholder),
+                    choose(test(ScalarFunction.IS_NULL, key.left()), createPlaceholder(probeKey.type()), probeKey));
+        } else {
+            pairs.put(key.right(), key.convertLeft());
+        }
+        if (pairs.keySet().stream().anyMatch(probeKeysByBuildKey::containsKey)) {
+            return false;
+        }
+        probeKeysByBuildKey.putAll(pairs);
+        return true;
+    }
+
+    /** Returns the value that stands for NULL in a key. */
+    private static Literal createPlaceholder(Type type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> FALSE;
+            case VARCHAR, VARBINARY -> new Literal(type, "");
+            case DATE -> Literal.of(type, LocalDate.EPOCH);
+            case TIMESTAMP -> Literal.of(type, LocalDate.EPOCH.atStartOfDay());
+            default -> Literal.of(type, BigDecimal.ZERO);
+        };
+    }
+}

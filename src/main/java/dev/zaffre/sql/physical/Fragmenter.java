@@ -1,0 +1,239 @@
+package dev.zaffre.sql.physical;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Aggregation;
+import dev.zaffre.sql.logical.Relation.Expand;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relation.Union;
+import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.optimizer.Estimator;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Turns a logical plan into fragments, top down, so that each step emits only the columns that later ones read. */
+public final class Fragmenter {
+    /** The most rows that the coordinator aggregates or sorts. */
+    static final double MAX_ROOT_ROW_COUNT = 10_000;
+    /** The most groups that one task merges. */
+    private static final double MAX_GATHERED_GROUP_COUNT = 50_000;
+
+    final ColumnRegistry columns;
+    final Estimator estimator;
+    final UniqueKeys uniqueKeys;
+    final PlanBuilder builder;
+    private final SortStrategy sortStrategy;
+
+    public Fragmenter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, SortStrategy sortStrategy) {
+        this(columns, estimator, uniqueKeys, sortStrategy, new PlanBuilder(new AtomicInteger()::getAndIncrement));
+    }
+
+    private Fragmenter(
+            ColumnRegistry columns,
+            Estimator estimator,
+            UniqueKeys uniqueKeys,
+            SortStrategy sortStrategy,
+            PlanBuilder builder) {
+        this.columns = columns;
+        this.estimator = estimator;
+        this.uniqueKeys = uniqueKeys;
+        this.sortStrategy = sortStrategy;
+        this.builder = builder;
+    }
+
+    /** Returns the plan that emits {@code outputs} of {@code root} under {@code names}. Call it once. */
+    public QueryPlan createPlan(Relation root, List<ColumnReference> outputs, List<String> names) {
+        return builder.build(
+                plan(root, outputs).select(outputs),
+                IntStream.range(0, outputs.size())
+                        .mapToObj(index ->
+                                new Column(names.get(index), outputs.get(index).type()))
+                        .toList(),
+                estimator.estimateRowCount(root),
+                outputs.stream().mapToLong(estimator::estimateSize).sum());
+    }
+
+    /** Returns the separate plan of a query image. */
+    QueryPlan createNestedPlan(Relation root, List<ColumnReference> outputs) {
+        return new Fragmenter(columns, estimator, uniqueKeys, sortStrategy, builder.createNested())
+                .createPlan(
+                        root,
+                        outputs,
+                        outputs.stream()
+                                .map(column -> "column" + column.index())
+                                .toList());
+    }
+
+    /** Returns the rows of {@code relation} with the {@code required} columns, in any order. */
+    RowStream plan(Relation relation, List<ColumnReference> required) {
+        return switch (relation) {
+            case Scan scan -> planScan(scan, required);
+            case Values values -> planValues(values, required);
+            case Filter filter ->
+                plan(filter.input(), listColumns(concatenate(required, filter.conjuncts())))
+                        .project(filter.conjuncts(), required, Map.of());
+            case Extend extend -> planExtend(extend, required);
+            case Expand expand -> planExpand(expand, required);
+            case Union union -> planUnion(union, required);
+            case Aggregate aggregate -> planAggregate(aggregate, required);
+            case Sort sort -> new SortPlanner(this, sortStrategy, sort).plan(required);
+            case Join join -> new JoinPlanner(this, join, required).plan();
+        };
+    }
+
+    /** Returns the columns that {@code expressions} read. */
+    List<ColumnReference> listColumns(Collection<? extends Expression> expressions) {
+        return columns.list(Relations.findIds(expressions));
+    }
+
+    private RowStream planScan(Scan scan, List<ColumnReference> required) {
+        TableSchema table = scan.table();
+        if (table.lookupKey() != null) {
+            throw unsupported("The lookup table '" + table.name() + "' cannot be scanned. Inner-join or left-join it on"
+                    + " its key '" + table.lookupKey() + "', or compare that key with constants");
+        }
+        return RowStream.start(scan.toPlanNode(required), Placement.SOURCE, estimator.estimateRowCount(scan), required);
+    }
+
+    private static RowStream planValues(Values values, List<ColumnReference> required) {
+        List<Integer> positions = RowStream.findPositions(required, values.columns());
+        List<List<Literal>> rows = values.rows().stream()
+                .map(row -> positions.stream().map(row::get).toList())
+                .toList();
+        return RowStream.start(
+                new PlanNode.Values(RowStream.listTypes(required), rows), Placement.ROOT, rows.size(), required);
+    }
+
+    private RowStream planExtend(Extend extend, List<ColumnReference> required) {
+        List<Expression> values = required.stream()
+                .map(column -> extend.assignments().getOrDefault(column, column))
+                .toList();
+        // Below a sort, the order of the columns decides whether the coordinator can forward rows unchanged.
+        List<ColumnReference> inputColumns = values.stream().allMatch(ColumnReference.class::isInstance)
+                ? values.stream().map(ColumnReference.class::cast).toList()
+                : listColumns(values);
+        return plan(extend.input(), inputColumns).project(List.of(), required, extend.assignments());
+    }
+
+    private RowStream planExpand(Expand expand, List<ColumnReference> required) {
+        List<Integer> positions = RowStream.findPositions(required, expand.columns());
+        List<List<Expression>> lists = expand.projectionLists().stream()
+                .map(list -> positions.stream().map(list::get).toList())
+                .toList();
+        RowStream input = plan(
+                expand.input(), listColumns(lists.stream().flatMap(List::stream).toList()));
+        List<List<Expression>> projectionLists = lists.stream()
+                .map(list -> list.stream()
+                        .map(value -> RowStream.toPositions(value, input.layout()))
+                        .toList())
+                .toList();
+        return input.append(node -> new PlanNode.Expand(node, projectionLists), required)
+                .withPartitionKeys(List.of());
+    }
+
+    private RowStream planUnion(Union union, List<ColumnReference> required) {
+        List<Integer> positions = RowStream.findPositions(required, union.columns());
+        List<RowStream> inputs = new ArrayList<>();
+        for (int i = 0; i < union.inputs().size(); i++) {
+            List<ColumnReference> inputColumns =
+                    positions.stream().map(union.inputColumns().get(i)::get).toList();
+            inputs.add(plan(union.inputs().get(i), inputColumns).select(inputColumns));
+        }
+        return RowStream.unite(inputs, required);
+    }
+
+    private RowStream planAggregate(Aggregate original, List<ColumnReference> required) {
+        Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>(original.aggregations());
+        aggregations.keySet().retainAll(required);
+        List<ColumnReference> keys = original.keys();
+        if (keys.isEmpty() && aggregations.isEmpty()) {
+            return planValues(new Values(List.of(), List.of(List.of())), required);
+        }
+        Aggregate aggregate = new Aggregate(original.input(), keys, aggregations);
+        RowStream input = plan(aggregate.input(), listColumns(Relations.listExpressions(aggregate)))
+                .withOrdered(false);
+        double groupCount = estimator.estimateRowCount(original);
+        boolean isPartitioned = !input.partitionKeys().isEmpty() && keys.containsAll(input.partitionKeys());
+        if (!input.hasOneTask() && !isPartitioned) {
+            return planDistributedAggregate(input, aggregate, groupCount).select(required);
+        }
+        RowStream placed =
+                estimator.estimateRowCount(aggregate.input()) > MAX_ROOT_ROW_COUNT ? input.moveToWorkers() : input;
+        return aggregate(placed, keys, aggregations, false).select(required);
+    }
+
+    private RowStream planDistributedAggregate(RowStream input, Aggregate aggregate, double groupCount) {
+        List<ColumnReference> keys = aggregate.keys();
+        Map<ColumnReference, Aggregation> aggregations = aggregate.aggregations();
+        if (aggregations.values().stream()
+                .anyMatch(aggregation -> aggregation.function() == AggregateCall.Function.SINGLE_VALUE)) {
+            UnaryOperator<PlanNode> keepTwoRows = node -> new PlanNode.Limit(node, 0, 2);
+            RowStream rows = keys.isEmpty()
+                    ? builder.gather(input.append(keepTwoRows, input.layout()), keepTwoRows, 2)
+                    : builder.partition(input, keys, groupCount);
+            return aggregate(rows, keys, aggregations, false);
+        }
+        RowStream partials = aggregate(input, keys, aggregations, true);
+        Map<ColumnReference, Aggregation> merges = new LinkedHashMap<>(aggregations);
+        merges.replaceAll(
+                (result, aggregation) -> new Aggregation(aggregation.function().getMergeFunction(), result));
+        if (groupCount > MAX_GATHERED_GROUP_COUNT) {
+            return aggregate(builder.partition(partials, keys, groupCount), keys, merges, false);
+        }
+        RowStream gathered =
+                builder.gather(partials, createAggregateStep(partials.layout(), keys, merges, true), groupCount);
+        return aggregate(groupCount > MAX_ROOT_ROW_COUNT ? gathered.moveToWorkers() : gathered, keys, merges, false);
+    }
+
+    private static RowStream aggregate(
+            RowStream input,
+            List<ColumnReference> keys,
+            Map<ColumnReference, Aggregation> aggregations,
+            boolean isPartial) {
+        return input.append(
+                createAggregateStep(input.layout(), keys, aggregations, isPartial),
+                concatenate(keys, aggregations.keySet()));
+    }
+
+    private static UnaryOperator<PlanNode> createAggregateStep(
+            List<ColumnReference> layout,
+            List<ColumnReference> keys,
+            Map<ColumnReference, Aggregation> aggregations,
+            boolean isPartial) {
+        List<AggregateCall> calls = new ArrayList<>();
+        aggregations.forEach((result, aggregation) -> {
+            ColumnReference argument = aggregation.argument();
+            calls.add(new AggregateCall(
+                    aggregation.function(),
+                    argument == null ? 0 : RowStream.findPosition(argument, layout),
+                    result.type()));
+        });
+        return node ->
+                new PlanNode.Aggregate(node, RowStream.findPositions(keys, layout), List.copyOf(calls), isPartial);
+    }
+}

@@ -1,0 +1,181 @@
+package dev.zaffre.sql.physical;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.JoinType;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relations;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Plans one join as a step on the fragments of its left side. */
+final class JoinPlanner {
+    private final Fragmenter fragmenter;
+    private final Join join;
+    private final BitSet rightIds;
+    private final List<ColumnReference> leftOutputs;
+    private final List<ColumnReference> rightOutputs;
+    private final boolean isMarkRequired;
+
+    JoinPlanner(Fragmenter fragmenter, Join join, List<ColumnReference> required) {
+        this.fragmenter = fragmenter;
+        this.join = join;
+        this.rightIds = Relations.findOutputs(join.right());
+        this.leftOutputs = new ArrayList<>(new LinkedHashSet<>(required));
+        this.isMarkRequired = leftOutputs.remove(join.mark());
+        this.rightOutputs = Relations.extract(
+                leftOutputs, column -> join.kind().emitsRightColumns() && rightIds.get(column.index()));
+    }
+
+    RowStream plan() {
+        boolean onlyFilters = rightOutputs.isEmpty()
+                && join.kind().emitsRightColumns()
+                && fragmenter.uniqueKeys.hasAtMostOneMatch(join);
+        if ((join.kind() == JoinKind.LEFT && onlyFilters) || (join.mark() != null && !isMarkRequired)) {
+            return fragmenter.plan(join.left(), leftOutputs);
+        }
+        JoinKey lookupKey = JoinKey.findLookupKey(join.right(), join.conditions());
+        if (lookupKey != null && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)) {
+            return planLookup((Scan) join.right(), lookupKey);
+        }
+        BuildSide build = BuildSide.create(fragmenter, join, rightOutputs);
+        if (join.kind().preservesRight()) {
+            return planRightPreserving(build);
+        }
+        JoinType type =
+                onlyFilters ? JoinType.SEMI : JoinType.valueOf(join.kind().name());
+        return probe(columns -> fragmenter.plan(join.left(), columns), type, build, leftOutputs, rightOutputs);
+    }
+
+    private RowStream planLookup(Scan table, JoinKey key) {
+        List<Expression> residual = concatenate(table.filters(), join.conditions());
+        residual.removeIf(condition -> key.equals(JoinKey.match(condition, rightIds)));
+        List<ColumnReference> fetched = fragmenter.columns.list(
+                Relations.intersect(Relations.findIds(concatenate(rightOutputs, residual)), rightIds));
+        Probe probe = prepareProbe(
+                columns -> fragmenter.plan(join.left(), columns), List.of(key.convertLeft()), residual, leftOutputs);
+        List<ColumnReference> layout = probe.rows().layout();
+        return probe.rows()
+                .append(
+                        node -> new PlanNode.LookupJoin(
+                                node,
+                                JoinType.valueOf(join.kind().name()),
+                                table.table().name(),
+                                probe.keyPositions().getFirst(),
+                                fetched.stream().map(table::describeColumn).toList(),
+                                RowStream.toPositions(residual, concatenate(layout, fetched)),
+                                RowStream.findPositions(leftOutputs, layout),
+                                RowStream.findPositions(rightOutputs, fetched)),
+                        concatenate(leftOutputs, rightOutputs));
+    }
+
+    /** Plans the matches, and from a second evaluation of the left side the right rows that have none. */
+    private RowStream planRightPreserving(BuildSide build) {
+        Function<List<ColumnReference>, RowStream> left = Relations.isRepeatable(join.left())
+                ? columns -> fragmenter.plan(join.left(), columns)
+                : materializeLeft();
+        RowStream matches = probe(
+                left, join.kind() == JoinKind.FULL ? JoinType.LEFT : JoinType.INNER, build, leftOutputs, rightOutputs);
+        RowStream bitmaps = probe(left, JoinType.MATCHED_ROWS, build, List.of(), List.of());
+        RowStream gathered = bitmaps.hasOneTask()
+                ? bitmaps
+                : fragmenter.builder.gather(bitmaps, null, fragmenter.estimator.estimateRowCount(join.right()));
+        Map<ColumnReference, Expression> nulls = new HashMap<>();
+        leftOutputs.forEach(column -> nulls.put(column, new Literal(column.type(), null)));
+        RowStream unmatched =
+                readUnmatchedRows(gathered, build, rightOutputs).project(List.of(), matches.layout(), nulls);
+        return RowStream.unite(List.of(matches, unmatched), matches.layout());
+    }
+
+    /** Evaluates the left side once, into an image, and returns a source of its rows: those that no bitmap has. */
+    private Function<List<ColumnReference>, RowStream> materializeLeft() {
+        Relation left = join.left();
+        BuildSide stored = BuildSide.create(
+                fragmenter,
+                new Join(JoinKind.INNER, left, left, List.of()),
+                fragmenter.listColumns(concatenate(leftOutputs, join.conditions())));
+        PlanNode noBitmaps = new PlanNode.Values(List.of(Type.BIGINT, Type.BIGINT), List.of());
+        return columns -> readUnmatchedRows(
+                RowStream.start(noBitmaps, Placement.SINGLE, fragmenter.estimator.estimateRowCount(left), List.of()),
+                stored,
+                columns);
+    }
+
+    private static RowStream readUnmatchedRows(RowStream bitmaps, BuildSide build, List<ColumnReference> outputs) {
+        return bitmaps.moveToWorkers()
+                .append(
+                        node -> new PlanNode.UnmatchedRows(
+                                node,
+                                build.imageId(),
+                                RowStream.listTypes(build.layout()),
+                                build.filter(),
+                                RowStream.findPositions(outputs, build.layout())),
+                        outputs);
+    }
+
+    private RowStream probe(
+            Function<List<ColumnReference>, RowStream> left,
+            JoinType type,
+            BuildSide build,
+            List<ColumnReference> probeOutputs,
+            List<ColumnReference> buildOutputs) {
+        Probe probe = prepareProbe(left, build.probeKeys(), build.residual(), probeOutputs);
+        List<ColumnReference> layout = probe.rows().layout();
+        List<ColumnReference> addedColumns = type == JoinType.MATCHED_ROWS
+                ? List.of(fragmenter.columns.create(Type.BIGINT), fragmenter.columns.create(Type.BIGINT))
+                : join.mark() == null ? buildOutputs : List.of(join.mark());
+        return probe.rows()
+                .append(
+                        node -> new PlanNode.BroadcastJoin(
+                                node,
+                                type,
+                                build.imageId(),
+                                RowStream.listTypes(build.layout()),
+                                probe.keyPositions(),
+                                build.filter(),
+                                RowStream.toPositions(build.residual(), concatenate(layout, build.layout())),
+                                RowStream.findPositions(probeOutputs, layout),
+                                RowStream.findPositions(buildOutputs, build.layout())),
+                        concatenate(probeOutputs, addedColumns));
+    }
+
+    /** The left side on workers, with its keys computed. */
+    private record Probe(RowStream rows, List<Integer> keyPositions) {}
+
+    private Probe prepareProbe(
+            Function<List<ColumnReference>, RowStream> left,
+            List<Expression> keys,
+            List<Expression> residual,
+            List<ColumnReference> outputs) {
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        List<ColumnReference> keyColumns = keys.stream()
+                .map(key -> fragmenter.columns.assign(key, assignments))
+                .toList();
+        BitSet carriedIds =
+                Relations.unite(Relations.findIds(outputs), Relations.subtract(Relations.findIds(residual), rightIds));
+        RowStream rows = left.apply(fragmenter.columns.list(Relations.unite(carriedIds, Relations.findIds(keys))));
+        if (!assignments.isEmpty()) {
+            rows = rows.project(
+                    List.of(),
+                    fragmenter.columns.list(Relations.unite(carriedIds, Relations.findIds(keyColumns))),
+                    assignments);
+        }
+        return new Probe(rows.moveToWorkers(), RowStream.findPositions(keyColumns, rows.layout()));
+    }
+}

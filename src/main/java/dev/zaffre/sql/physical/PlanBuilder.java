@@ -1,0 +1,83 @@
+package dev.zaffre.sql.physical;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the fragments and images of one {@link QueryPlan}. */
+final class PlanBuilder {
+    private final List<Fragment> fragments = new ArrayList<>();
+    private final List<ImageSpec> images = new ArrayList<>();
+    private final IntSupplier imageIds;
+
+    PlanBuilder(IntSupplier imageIds) {
+        this.imageIds = imageIds;
+    }
+
+    /** Returns a builder for the plan of a query image. */
+    PlanBuilder createNested() {
+        return new PlanBuilder(imageIds);
+    }
+
+    /** Adds the image that {@code factory} creates for a new id, and returns that id. */
+    int addImage(IntFunction<ImageSpec> factory) {
+        images.add(factory.apply(imageIds.getAsInt()));
+        return images.getLast().id();
+    }
+
+    /** Ends the fragments of {@code input} with {@code output}, and starts the fragment that reads them. */
+    RowStream exchange(RowStream input, Output output, Placement placement, double rowCount) {
+        List<Integer> producerIds = input.moveToWorkers().chains().stream()
+                .map(chain -> addFragment(chain, output))
+                .toList();
+        return RowStream.start(
+                new PlanNode.RemoteSource(producerIds, RowStream.listTypes(input.layout())),
+                placement,
+                rowCount,
+                input.layout());
+    }
+
+    /** Sends {@code input} to one task. The inner nodes of the tree apply {@code combiner} if it is present. */
+    RowStream gather(RowStream input, @Nullable UnaryOperator<PlanNode> combiner, double rowCount) {
+        PlanNode source = new PlanNode.RemoteSource(List.of(), RowStream.listTypes(input.layout()));
+        return exchange(
+                input, new Output.Gather(combiner == null ? null : combiner.apply(source)), Placement.ROOT, rowCount);
+    }
+
+    RowStream partition(RowStream input, List<ColumnReference> keys, double rowCount) {
+        return exchange(
+                        input,
+                        new Output.Hash(RowStream.findPositions(keys, input.layout())),
+                        Placement.PARTITIONED,
+                        rowCount)
+                .withPartitionKeys(keys);
+    }
+
+    QueryPlan build(RowStream result, List<Column> columns, double rowCount, long rowSize) {
+        RowStream root = result.isPlaced(Placement.ROOT) ? result : gather(result, null, rowCount);
+        addFragment(root.chains().getFirst(), new Output.Gather(null));
+        return new QueryPlan(
+                columns, List.copyOf(images), List.copyOf(fragments), result.ordered(), roundUp(rowCount), rowSize);
+    }
+
+    private int addFragment(RowStream.Chain chain, Output output) {
+        fragments.add(new Fragment(
+                fragments.size(), chain.node(), chain.placement(), output, roundUp(chain.inputRowCount()), null));
+        return fragments.size() - 1;
+    }
+
+    private static long roundUp(double rowCount) {
+        return (long) Math.ceil(rowCount);
+    }
+}

@@ -1,0 +1,156 @@
+package dev.zaffre.sql.physical;
+
+import static dev.zaffre.plan.Expressions.combineConjuncts;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expressions;
+import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.PlanNode;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Unfinished fragments that together emit the rows of a relation. There are several after a UNION ALL.
+ *
+ * @param layout the column at each position of the rows
+ * @param partitionKeys columns whose equal values are in one task; empty if there are none
+ * @param ordered whether the order of the rows matters
+ */
+record RowStream(
+        List<Chain> chains, List<ColumnReference> layout, List<ColumnReference> partitionKeys, boolean ordered) {
+    /** One unfinished fragment. The placement ROOT is tentative: it becomes SINGLE unless the fragment emits the result. */
+    record Chain(PlanNode node, Placement placement, double inputRowCount) {}
+
+    static RowStream start(PlanNode source, Placement placement, double rowCount, List<ColumnReference> layout) {
+        return new RowStream(List.of(new Chain(source, placement, rowCount)), layout, List.of(), false);
+    }
+
+    /** Returns the UNION ALL of {@code streams}, which have the column types of {@code layout}. */
+    static RowStream unite(List<RowStream> streams, List<ColumnReference> layout) {
+        return new RowStream(
+                streams.stream().flatMap(stream -> stream.chains.stream()).toList(), layout, List.of(), false);
+    }
+
+    /** Rewrites {@code expression} from column ids to the positions in {@code layout}. */
+    static Expression toPositions(Expression expression, List<ColumnReference> layout) {
+        return Expressions.replaceColumns(
+                expression, column -> new ColumnReference(findPosition(column, layout), column.type()));
+    }
+
+    static @Nullable Expression toPositions(List<Expression> conjuncts, List<ColumnReference> layout) {
+        return combineConjuncts(conjuncts.stream()
+                .map(conjunct -> toPositions(conjunct, layout))
+                .toList());
+    }
+
+    static List<Integer> findPositions(List<ColumnReference> columns, List<ColumnReference> layout) {
+        return columns.stream().map(column -> findPosition(column, layout)).toList();
+    }
+
+    static int findPosition(ColumnReference column, List<ColumnReference> layout) {
+        int position = layout.lastIndexOf(column);
+        if (position < 0) {
+            throw new IllegalStateException("Column " + column + " is not in " + layout);
+        }
+        return position;
+    }
+
+    static List<Type> listTypes(List<ColumnReference> columns) {
+        return columns.stream().map(ColumnReference::type).toList();
+    }
+
+    boolean isPlaced(Placement placement) {
+        return chains.size() == 1 && chains.getFirst().placement == placement;
+    }
+
+    boolean hasOneTask() {
+        return isPlaced(Placement.ROOT) || isPlaced(Placement.SINGLE);
+    }
+
+    RowStream append(UnaryOperator<PlanNode> step, List<ColumnReference> newLayout) {
+        return new RowStream(
+                chains.stream()
+                        .map(chain -> new Chain(step.apply(chain.node), chain.placement, chain.inputRowCount))
+                        .toList(),
+                newLayout,
+                partitionKeys,
+                ordered);
+    }
+
+    RowStream withPartitionKeys(List<ColumnReference> keys) {
+        return new RowStream(chains, layout, keys, ordered);
+    }
+
+    RowStream withOrdered(boolean isOrdered) {
+        return new RowStream(chains, layout, partitionKeys, isOrdered);
+    }
+
+    /** Moves a chain that would run on the coordinator to a worker. */
+    RowStream moveToWorkers() {
+        return new RowStream(
+                chains.stream()
+                        .map(chain -> chain.placement == Placement.ROOT
+                                ? new Chain(chain.node, Placement.SINGLE, chain.inputRowCount)
+                                : chain)
+                        .toList(),
+                layout,
+                partitionKeys,
+                ordered);
+    }
+
+    /** Returns exactly {@code columns}, in that order. */
+    RowStream select(List<ColumnReference> columns) {
+        return project(List.of(), columns, Map.of());
+    }
+
+    /** Keeps the rows that pass {@code conjuncts}, and emits {@code columns}, computing those that are in {@code assignments}. */
+    RowStream project(
+            List<Expression> conjuncts, List<ColumnReference> columns, Map<ColumnReference, Expression> assignments) {
+        Expression filter = toPositions(conjuncts, layout);
+        List<Expression> projections = columns.stream()
+                .map(column -> toPositions(assignments.getOrDefault(column, column), layout))
+                .toList();
+        return append(input -> fuse(new PlanNode.Project(input, filter, projections)), columns);
+    }
+
+    /** Merges {@code project} into the step before it, where that repeats no computation. */
+    private static PlanNode fuse(PlanNode.Project project) {
+        PlanNode input = project.input();
+        if (project.filter() != null) {
+            return project;
+        }
+        List<Integer> positions = project.projections().stream()
+                .map(projection -> projection instanceof ColumnReference column ? column.index() : -1)
+                .toList();
+        boolean onlySelects = !positions.contains(-1);
+        if (positions.equals(
+                IntStream.range(0, input.getOutputTypes().size()).boxed().toList())) {
+            return input;
+        }
+        if (onlySelects && input instanceof PlanNode.Scan scan) {
+            return new PlanNode.Scan(
+                    scan.tableName(),
+                    scan.tableVersion(),
+                    scan.columns(),
+                    scan.filter(),
+                    positions.stream().map(scan.outputs()::get).toList());
+        }
+        if (input instanceof PlanNode.Project previous
+                && (onlySelects || previous.projections().stream().noneMatch(Call.class::isInstance))) {
+            return new PlanNode.Project(
+                    previous.input(),
+                    previous.filter(),
+                    project.projections().stream()
+                            .map(projection -> Expressions.replaceColumns(
+                                    projection, column -> previous.projections().get(column.index())))
+                            .toList());
+        }
+        return project;
+    }
+}
