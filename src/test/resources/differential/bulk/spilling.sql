@@ -1,0 +1,10 @@
+-- Sorts and aggregations whose state exceeds a small memory limit.
+SELECT id, note, x_wide FROM bulk ORDER BY note DESC, x_wide, id LIMIT 1000 OFFSET 280000;
+SELECT id, label FROM bulk ORDER BY price, sold_at DESC, id;
+SELECT count(*), sum(total), min(last_note), sum(row_count * key)
+FROM (SELECT id / 2 AS key, label, sum(x_wide) AS total, max(note) AS last_note, count(*) AS row_count
+      FROM bulk GROUP BY 1, 2) AS grouped;
+SELECT k, count(DISTINCT note || id), count(DISTINCT id), sum(price) FROM bulk GROUP BY k;
+SELECT count(*) FROM (SELECT note, n, price FROM bulk UNION SELECT note, n, price FROM facts) AS merged;
+SELECT b.id, p.label, sum(b.price) AS total FROM bulk b JOIN profiles p ON p.id = b.k
+GROUP BY b.id, p.label ORDER BY total DESC, b.id LIMIT 5000;

@@ -1,0 +1,37 @@
+-- Every column of every type survives a scan, each side of a join and a lookup.
+SELECT * FROM facts;
+SELECT * FROM regions r LEFT JOIN items i ON r.k = i.k;
+SELECT * FROM regions r RIGHT JOIN orders o ON r.label = o.label AND r.flag = o.flag;
+SELECT * FROM orders o LEFT JOIN profiles p ON p.id = o.k;
+SELECT * FROM labels l JOIN items i USING (label);
+
+-- An empty side.
+SELECT count(*), count(e.id) FROM orders o LEFT JOIN nothing e ON o.k = e.k;
+SELECT count(*), count(e.id) FROM nothing e RIGHT JOIN orders o ON o.k = e.k;
+SELECT count(*) FROM orders CROSS JOIN nothing;
+
+-- The unmatched rows of a preserved build side appear once for the cluster.
+SELECT r.id, count(f.id) FROM regions r LEFT JOIN facts f ON f.k = r.id AND f.price > r.price GROUP BY r.id ORDER BY r.id;
+
+-- A condition on the preserved side belongs to the join; one in WHERE does not.
+SELECT o.id, r.id FROM orders o LEFT JOIN regions r ON o.k = r.k AND o.flag;
+SELECT o.id, r.id FROM orders o LEFT JOIN regions r ON o.k = r.k WHERE r.flag IS NOT FALSE;
+SELECT o.id, p.id FROM orders o LEFT JOIN profiles p ON o.k = p.id AND p.price > 0 WHERE p.id IS NULL;
+
+-- Expressions of the NULL-supplying side are NULL for unmatched rows.
+SELECT o.id, d.one, d.name FROM orders o
+LEFT JOIN (SELECT id, 1 AS one, COALESCE(label, 'none') AS name FROM regions) d ON d.id = o.k;
+
+-- Keys of different types and scales.
+SELECT a.id, b.id FROM items a JOIN items b ON a.price = b.rate;
+SELECT a.id, b.id FROM items a JOIN items b ON a.x_wide = b.x_tiny;
+SELECT a.id, b.id FROM items a JOIN items b ON a.x_double = b.x_double;
+SELECT a.id, b.id FROM items a JOIN items b ON a.sold_on = b.sold_at;
+SELECT o.id, p.label FROM orders o JOIN profiles p ON p.id = o.rate;
+
+-- A lookup that is keyed by another lookup, and one below an aggregation.
+SELECT o.id, l.note FROM orders o JOIN profiles p ON p.id = o.k LEFT JOIN labels l ON l.label = p.label;
+SELECT p.label, f.k, count(*), sum(f.price) FROM profiles p, facts f WHERE f.k = p.id GROUP BY p.label, f.k;
+
+-- error: UNSUPPORTED
+SELECT count(*) FROM profiles;

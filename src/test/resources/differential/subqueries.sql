@@ -1,0 +1,22 @@
+-- NOT IN with NULLs on either side, and with an empty list.
+SELECT id FROM orders WHERE k NOT IN (SELECT k FROM regions UNION ALL SELECT NULL);
+SELECT id FROM orders WHERE k NOT IN (SELECT k FROM regions WHERE k IS NOT NULL);
+SELECT id FROM orders WHERE k NOT IN (SELECT k FROM nothing);
+SELECT id, k IN (SELECT k FROM regions), k IN (SELECT k FROM nothing) FROM items;
+SELECT o.id FROM orders o WHERE o.k NOT IN (SELECT i.k FROM items i WHERE i.label = o.label);
+
+-- A correlated count is 0, not NULL, without a match.
+SELECT o.id, (SELECT count(*) + 1 FROM regions r WHERE r.k = o.k) FROM orders o;
+SELECT o.id FROM orders o WHERE (SELECT count(*) FROM regions r WHERE r.k = o.k) = 0;
+SELECT i.id, (SELECT max(r.price) FROM regions r WHERE r.n < i.n) FROM items i;
+SELECT i.id, (SELECT r.label FROM regions r WHERE r.id = i.k) FROM items i;
+SELECT id, (SELECT k FROM nothing), (SELECT k FROM singleton) FROM regions;
+
+SELECT r.id FROM regions r WHERE EXISTS (
+  SELECT 1 FROM items i WHERE i.k = r.k AND NOT EXISTS (SELECT 1 FROM orders o WHERE o.n = i.n AND o.flag));
+SELECT k, sum(price) FROM orders GROUP BY k HAVING sum(price) > (SELECT min(price) FROM regions);
+WITH totals AS (SELECT k, sum(price) AS total FROM orders GROUP BY k)
+SELECT * FROM totals WHERE total = (SELECT max(total) FROM totals);
+
+-- error: INVALID_VALUE
+SELECT (SELECT id FROM regions) FROM singleton;
