@@ -30,6 +30,7 @@ import picocli.CommandLine.TypeConversionException;
             SqlCommand.class,
             BenchCommand.class,
             ClusterCommand.class,
+            NodeCommand.SimulatorCommand.class,
             DemoCommand.class,
             SettingsCommand.class
         })

@@ -2,6 +2,7 @@ package dev.zaffre.cli.cluster;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.NodeSettings;
+import dev.zaffre.lookup.LookupSettings;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -78,7 +79,7 @@ record NodeLauncher(ClusterState cluster, int minimumWorkerCount) {
         }
         if (node.role() != Role.LOOKUP_SIMULATOR
                 && !cluster.options().lookupTables().isEmpty()) {
-            settings.put("lookup.endpoints", joinRpcAddresses(Role.LOOKUP_SIMULATOR));
+            settings.put(LookupSettings.ENDPOINTS.key(), joinRpcAddresses(Role.LOOKUP_SIMULATOR));
         }
         settings.putAll(cluster.options().settings());
         return settings;

@@ -1,0 +1,129 @@
+package dev.zaffre.cli;
+
+import dev.zaffre.bench.data.Shard;
+import dev.zaffre.common.Node;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.simulator.LookupSimulator;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one node in the foreground until the process is signalled. */
+@Command(showDefaultValues = true, sortOptions = false)
+abstract class NodeCommand implements Callable<Integer> {
+    @Option(names = "--id", required = true, description = "The node's name, unique in the cluster.")
+    String id;
+
+    @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The node's private disk.")
+    Path directory;
+
+    @Option(names = "--bind-host", paramLabel = "HOST", description = "Any address but loopback requires a secret.")
+    String bindHost = "127.0.0.1";
+
+    @Option(
+            names = "--advertised-host",
+            paramLabel = "HOST",
+            description = "Where other nodes connect. Default: the bind host, or this machine's name for a wildcard.")
+    @Nullable
+    String advertisedHost;
+
+    @Option(names = "--http-port", paramLabel = "P", description = "Metrics, health and the client API.")
+    int httpPort = 8470;
+
+    @Option(names = "--rpc-port", paramLabel = "P", description = "Connections from other nodes.")
+    int rpcPort = 8480;
+
+    @Option(
+            names = "--secret-file",
+            paramLabel = "FILE",
+            description = "The cluster's secret. Default: $ZAFFRE_SECRET.")
+    @Nullable
+    Path secretFile;
+
+    @Option(
+            names = "--coordinators",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The RPC addresses of all coordinators.")
+    List<NodeAddress> coordinators = new ArrayList<>();
+
+    @Mixin
+    SettingsOption settings;
+
+    abstract Node startNode(NodeOptions options) throws IOException;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Arguments.requireRange("--http-port", httpPort, 0, Arguments.LAST_PORT);
+        Arguments.requireRange("--rpc-port", rpcPort, 0, Arguments.LAST_PORT);
+        NodeOptions options = new NodeOptions(
+                id,
+                directory,
+                bindHost,
+                resolveAdvertisedHost(),
+                rpcPort,
+                httpPort,
+                readSecret(),
+                coordinators,
+                settings.parseConfiguration());
+        Files.createDirectories(directory);
+        Node node = startNode(options);
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+        System.out.println(id + " listens on " + node.getHttpUrl() + " (HTTP) and " + node.getRpcAddress() + " (RPC)");
+        new CountDownLatch(1).await();
+        return ExitCode.OK;
+    }
+
+    private String resolveAdvertisedHost() throws IOException {
+        if (advertisedHost != null) {
+            return advertisedHost;
+        }
+        return InetAddress.getByName(bindHost).isAnyLocalAddress()
+                ? InetAddress.getLocalHost().getHostName()
+                : bindHost;
+    }
+
+    private @Nullable String readSecret() throws IOException {
+        String secret = secretFile == null ? System.getenv("ZAFFRE_SECRET") : Files.readString(secretFile);
+        if (secret != null && secret.isBlank()) {
+            throw Arguments.createError(
+                    "The secret in " + (secretFile == null ? "ZAFFRE_SECRET" : secretFile) + " is empty");
+        }
+        return secret == null ? null : secret.strip();
+    }
+
+    @Command(name = "lookup-simulator", description = "Run a lookup simulator in the foreground.")
+    static final class SimulatorCommand extends NodeCommand {
+        @Option(names = "--data", required = true, paramLabel = "DIR", description = "One subdirectory per table.")
+        Path dataDirectory;
+
+        @Option(
+                names = "--lookup-table",
+                required = true,
+                paramLabel = "NAME:KEY_COLUMN",
+                description = "A table to serve.")
+        List<String> tables;
+
+        @Option(
+                names = "--shard",
+                paramLabel = "I/N",
+                description = "This node's index in lookup.endpoints, and their count.")
+        Shard shard = Shard.WHOLE;
+
+        @Override
+        Node startNode(NodeOptions options) throws IOException {
+            return new LookupSimulator(options, dataDirectory, tables, shard.index(), shard.count());
+        }
+    }
+}
