@@ -1,0 +1,73 @@
+package dev.zaffre.spool;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** One file for each segment. No file stays open, and none is synced, because a restart discards the spool. */
+final class FileSegmentStore implements SegmentStore {
+    private static final String SUFFIX = ".segment";
+
+    private final Path directory;
+
+    /** Creates {@code directory}, and deletes the segments that an earlier process left in it. */
+    FileSegmentStore(Path directory) {
+        this.directory = directory;
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(directory), "*" + SUFFIX)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION, "Cannot prepare the spool directory " + directory + ": " + e, e);
+        }
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public void writeSegment(long segmentId, Buffer bytes) throws IOException {
+        try (FileChannel file =
+                FileChannel.open(getPath(segmentId), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            ByteBuffer source = bytes.asByteBuffer();
+            while (source.hasRemaining()) {
+                file.write(source);
+            }
+        } catch (IOException e) {
+            deleteSegment(segmentId);
+            throw e;
+        }
+    }
+
+    @Override
+    public void readSegment(long segmentId, long offset, Buffer target) throws IOException {
+        try (FileChannel file = FileChannel.open(getPath(segmentId))) {
+            ByteBuffer bytes = target.asByteBuffer();
+            while (bytes.hasRemaining()) {
+                if (file.read(bytes, offset + bytes.position()) < 0) {
+                    throw new EOFException(getPath(segmentId) + " has fewer than " + (offset + target.size()) + " bytes");
+                }
+            }
+        }
+    }
+
+    @Override
+    public void deleteSegment(long segmentId) throws IOException {
+        Files.deleteIfExists(getPath(segmentId));
+    }
+
+    private Path getPath(long segmentId) {
+        return directory.resolve(segmentId + SUFFIX);
+    }
+}

@@ -1,0 +1,12 @@
+package dev.zaffre.spool;
+
+/**
+ * A range of rows that are all in the spool. A {@link PageCursor} reads them.
+ *
+ * @param inMemory whether none of the rows was on disk when the page became complete
+ */
+public record Page(long offset, long rowCount, boolean endOfResults, boolean inMemory) {
+    public long getNextOffset() {
+        return offset + rowCount;
+    }
+}

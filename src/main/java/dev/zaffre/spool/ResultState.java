@@ -1,0 +1,209 @@
+package dev.zaffre.spool;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The life of one result: its end, its failure, its producer's blocker and its fetches. Guarded by the spool's lock. */
+final class ResultState {
+    /** A request whose page is not complete. */
+    record Fetch(PageRequest request, CompletableFuture<Page> page) {}
+
+    final SegmentLog log;
+    final boolean isExpectedSmall;
+    final CompletableFuture<Boolean> spooledFuture = new CompletableFuture<>();
+    final CompletableFuture<ZaffreException> failureFuture = new CompletableFuture<>();
+
+    private final SpoolLock lock;
+    private final List<Fetch> fetches = new ArrayList<>();
+    private final long admissionReservation;
+    private long pageReservation;
+    private long acknowledgedRowCount;
+    private long lastFetchNanos = System.nanoTime();
+    private boolean hasDeliveredRows;
+    private boolean isFinished;
+    private @Nullable ZaffreException failure;
+    private @Nullable CompletableFuture<Boolean> blocker;
+
+    ResultState(SpoolLock lock, SegmentLog log, long admissionReservation, boolean isExpectedSmall) {
+        this.lock = lock;
+        this.log = log;
+        this.admissionReservation = admissionReservation;
+        this.isExpectedSmall = isExpectedSmall;
+        log.setReservedBytes(admissionReservation);
+    }
+
+    boolean acceptsRows() {
+        return !isFinished && failure == null;
+    }
+
+    boolean hasFailed() {
+        return failure != null;
+    }
+
+    long getLastFetchNanos() {
+        return lastFetchNanos;
+    }
+
+    ResultStatus getStatus() {
+        return new ResultStatus(log.getRowCount(), log.getAppendedBytes(), log.getUsedBytes(), isSpooled(), failure);
+    }
+
+    @Nullable
+    CompletableFuture<?> getBlocker() {
+        if (blocker == null && log.hasPendingSegments()) {
+            blocker = new CompletableFuture<>();
+        }
+        return blocker;
+    }
+
+    void finishRows() {
+        isFinished = true;
+        propagateChanges();
+    }
+
+    boolean tryReset() {
+        if (hasDeliveredRows || !acceptsRows()) {
+            return false;
+        }
+        log.restartLog();
+        propagateChanges();
+        return true;
+    }
+
+    /** Frees the rows and fails the fetches. The first failure stays. */
+    void abortResult(ZaffreException cause) {
+        if (failure == null) {
+            failure = cause;
+            log.discardAll();
+            propagateChanges();
+            lock.deferAction(() -> failureFuture.complete(cause));
+        }
+    }
+
+    void addFetch(Fetch fetch) {
+        lastFetchNanos = System.nanoTime();
+        fetches.add(fetch);
+        propagateChanges();
+    }
+
+    void removeFetch(Fetch fetch) {
+        fetches.remove(fetch);
+        propagateChanges();
+    }
+
+    void refuseFetch(Fetch fetch, ZaffreException cause) {
+        failFetch(fetch, cause);
+        removeFetch(fetch);
+    }
+
+    /** Returns the waiting fetch that needs the fewest rows. */
+    @Nullable
+    Fetch findNearestFetch() {
+        Fetch nearest = null;
+        for (Fetch fetch : fetches) {
+            if (nearest == null || fetch.request().getEndRow() < nearest.request().getEndRow()) {
+                nearest = fetch;
+            }
+        }
+        return nearest;
+    }
+
+    /** Reserves {@code byteCount} more than the result holds, for as long as a fetch waits. */
+    void reservePage(long byteCount) {
+        pageReservation = log.getUsedBytes() + byteCount;
+        updateReservation();
+    }
+
+    /**
+     * Discards the rows that a fetch beyond the current end acknowledges. That waits until space is short, so that an
+     * offset that turns out to be past the end destroys no rows.
+     */
+    void discardSkippedRows(Fetch fetch) {
+        acknowledgeRows(Math.min(fetch.request().acknowledge(), log.getRowCount()));
+    }
+
+    /** Throws unless {@code row} can be read. */
+    void checkReadable(long row) {
+        ZaffreException error = findReadError(row);
+        if (error != null) {
+            throw error;
+        }
+    }
+
+    /** Completes the futures and adjusts the reservation after any change of the log or the fetches. */
+    void propagateChanges() {
+        fetches.removeIf(this::tryCompleteFetch);
+        updateReservation();
+        CompletableFuture<Boolean> completedBlocker = blocker;
+        if (completedBlocker != null && !log.hasPendingSegments()) {
+            blocker = null;
+            lock.deferAction(() -> completedBlocker.complete(true));
+        }
+        if (isSpooled() && !spooledFuture.isDone()) {
+            lock.deferAction(() -> spooledFuture.complete(true));
+        }
+    }
+
+    private boolean isSpooled() {
+        return isFinished && failure == null && !log.hasPendingSegments();
+    }
+
+    private void updateReservation() {
+        if (fetches.isEmpty()) {
+            pageReservation = 0;
+        }
+        log.setReservedBytes(isSpooled() || hasFailed() ? 0 : Math.max(admissionReservation, pageReservation));
+    }
+
+    private boolean tryCompleteFetch(Fetch fetch) {
+        PageRequest request = fetch.request();
+        ZaffreException error = findReadError(request.offset());
+        if (error != null) {
+            failFetch(fetch, error);
+            return true;
+        }
+        if (request.offset() <= log.getRowCount()) {
+            acknowledgeRows(request.acknowledge());
+        }
+        boolean hasLookaheadRow = request.getEndRow() < log.getRowCount();
+        if (!hasLookaheadRow && !isSpooled()) {
+            return false;
+        }
+        long endRow = Math.min(request.getEndRow(), log.getRowCount());
+        Page page = new Page(
+                request.offset(), endRow - request.offset(), !hasLookaheadRow, log.isInMemory(request.offset(), endRow));
+        hasDeliveredRows = true;
+        lock.deferAction(() -> fetch.page().complete(page));
+        return true;
+    }
+
+    private void failFetch(Fetch fetch, ZaffreException cause) {
+        lock.deferAction(() -> fetch.page().completeExceptionally(cause));
+    }
+
+    private void acknowledgeRows(long rowCount) {
+        acknowledgedRowCount = Math.max(acknowledgedRowCount, rowCount);
+        log.discardBefore(acknowledgedRowCount);
+    }
+
+    private @Nullable ZaffreException findReadError(long row) {
+        if (failure != null) {
+            return failure;
+        }
+        if (row < acknowledgedRowCount) {
+            return new ZaffreException(
+                    ErrorCode.INVALID_OFFSET,
+                    "Row %d has been discarded: the rows before %d were acknowledged".formatted(row, acknowledgedRowCount));
+        }
+        if (isSpooled() && row > log.getRowCount()) {
+            return new ZaffreException(
+                    ErrorCode.INVALID_OFFSET,
+                    "offset %d is past the end of the result, which has %d rows".formatted(row, log.getRowCount()));
+        }
+        return null;
+    }
+}

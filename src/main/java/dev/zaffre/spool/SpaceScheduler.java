@@ -1,0 +1,203 @@
+package dev.zaffre.spool;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.spool.ResultState.Fetch;
+import dev.zaffre.spool.SpoolBudget.Purpose;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides which pending segments get space and which segments spill. Guarded by the spool's lock.
+ *
+ * <p>No fetch waits for space forever. A page that needs more than its result's reservation reserves all its missing
+ * rows at once, or takes nothing; it is refused if it can never fit, or after a timeout. A result that holds almost
+ * nothing always gets one more segment for a waiting fetch, so that small pages progress whatever other clients do.
+ */
+final class SpaceScheduler {
+    /** A result below this size, or with a single segment, holds almost nothing. */
+    private static final long MIN_PROGRESS_BYTES = 64 << 10;
+
+    private final SpoolBudget budget;
+    private final SegmentManager manager;
+    private final Duration pageTimeout;
+    /** The results with pending segments, in the order in which they blocked. */
+    private final Set<ResultState> blockedResults = new LinkedHashSet<>();
+
+    private final Set<ResultState> spillableResults = new HashSet<>();
+    /** When a fetch first found the result's pending segment without space. */
+    private final Map<ResultState, Long> stallNanosByResult = new HashMap<>();
+
+    private boolean isMemoryAwaited;
+
+    SpaceScheduler(SpoolBudget budget, SegmentManager manager, Duration pageTimeout) {
+        this.budget = budget;
+        this.manager = manager;
+        this.pageTimeout = pageTimeout;
+    }
+
+    void addBlockedResult(ResultState result) {
+        blockedResults.add(result);
+    }
+
+    void removeResult(ResultState result) {
+        blockedResults.remove(result);
+        spillableResults.remove(result);
+        stallNanosByResult.remove(result);
+    }
+
+    /** Runs after every update. Results with a waiting fetch come first. */
+    void distributeSpace() {
+        isMemoryAwaited = false;
+        startSpills();
+        if (blockedResults.isEmpty()) {
+            return;
+        }
+        List<ResultState> results = List.copyOf(blockedResults);
+        for (ResultState result : results) {
+            admitAwaitedSegments(result);
+        }
+        for (ResultState result : results) {
+            admitReadAheadSegments(result);
+            if (result.log.getPendingBytes() == 0) {
+                blockedResults.remove(result);
+                stallNanosByResult.remove(result);
+            }
+        }
+        startSpills();
+    }
+
+    private void admitAwaitedSegments(ResultState result) {
+        for (Fetch fetch = result.findNearestFetch();
+                fetch != null && result.log.getPendingBytes() > 0;
+                fetch = result.findNearestFetch()) {
+            Purpose purpose = isSmall(result) ? Purpose.SMALL_RESULT : Purpose.PAGE;
+            if (tryReservePage(result, fetch, purpose) && hasMemoryForPage(result, fetch, purpose)) {
+                admitSegment(result);
+            } else if (!tryRefuseFetch(result, fetch, purpose)) {
+                return;
+            }
+        }
+    }
+
+    private void admitReadAheadSegments(ResultState result) {
+        while (result.log.getPendingBytes() > 0 && canCommitReadAhead(result)) {
+            if (!budget.hasMemory(result.log.getPendingBytes(), getReadAheadPurpose(result))) {
+                isMemoryAwaited = true;
+                return;
+            }
+            admitSegment(result);
+        }
+    }
+
+    private void admitSegment(ResultState result) {
+        result.log.admitSegment();
+        result.propagateChanges();
+        spillableResults.add(result);
+        stallNanosByResult.remove(result);
+    }
+
+    private boolean isSmall(ResultState result) {
+        return result.isExpectedSmall && budget.isSmall(result.log.getAppendedBytes());
+    }
+
+    private Purpose getReadAheadPurpose(ResultState result) {
+        return isSmall(result) ? Purpose.SMALL_RESULT : Purpose.READ_AHEAD;
+    }
+
+    private boolean canCommitReadAhead(ResultState result) {
+        long uncommittedBytes = result.log.getUncommittedBytes(result.log.getPendingBytes());
+        return budget.canCommit(uncommittedBytes, getReadAheadPurpose(result));
+    }
+
+    private boolean tryReservePage(ResultState result, Fetch fetch, Purpose purpose) {
+        if (canCommitReadAhead(result)) {
+            return true;
+        }
+        result.discardSkippedRows(fetch);
+        long missingBytes = estimateMissingBytes(result.log, fetch.request());
+        if (budget.canCommit(result.log.getUncommittedBytes(missingBytes), purpose)) {
+            result.reservePage(missingBytes);
+            return true;
+        }
+        return canCommitReadAhead(result) || holdsAlmostNothing(result.log);
+    }
+
+    private boolean hasMemoryForPage(ResultState result, Fetch fetch, Purpose purpose) {
+        if (budget.hasMemory(result.log.getPendingBytes(), purpose)) {
+            return true;
+        }
+        isMemoryAwaited = true;
+        startSpills();
+        if (manager.isFreeingSpace()) {
+            return false;
+        }
+        result.discardSkippedRows(fetch);
+        return holdsAlmostNothing(result.log) || budget.hasMemory(result.log.getPendingBytes(), purpose);
+    }
+
+    private static boolean holdsAlmostNothing(SegmentLog log) {
+        return log.getSegmentCount() <= 1 || log.getUsedBytes() < MIN_PROGRESS_BYTES;
+    }
+
+    /** Returns the size of the page's missing rows and its lookahead row, and at least that of the pending segment. */
+    private static long estimateMissingBytes(SegmentLog log, PageRequest request) {
+        long missingRowCount = request.getEndRow() + 1 - Math.max(log.getRowCount(), request.acknowledge());
+        double missingBytes = Math.min(missingRowCount * log.getAverageRowSize(), 0x1p61);
+        return Math.max(log.getPendingBytes(), (long) missingBytes);
+    }
+
+    private boolean tryRefuseFetch(ResultState result, Fetch fetch, Purpose purpose) {
+        long nowNanos = System.nanoTime();
+        long stalledNanos = nowNanos - stallNanosByResult.computeIfAbsent(result, _ -> nowNanos);
+        long pageBytes = result.log.getUsedBytes() + estimateMissingBytes(result.log, fetch.request());
+        boolean canEverFit = pageBytes <= purpose.getShare(budget.getCapacity());
+        boolean awaitsOnlyMemory = canCommitReadAhead(result) || holdsAlmostNothing(result.log);
+        boolean awaitsSpill = awaitsOnlyMemory && manager.isFreeingSpace();
+        if (awaitsSpill || (canEverFit && stalledNanos <= pageTimeout.toNanos())) {
+            return false;
+        }
+        String message = "A page of %d rows at offset %d needs about %s of spool space, with the query's retained rows, %s"
+                + " (%s). Fetch with a smaller limit, or acknowledge retained rows";
+        result.refuseFetch(
+                fetch,
+                new ZaffreException(
+                        ErrorCode.PAGE_TOO_LARGE,
+                        message.formatted(
+                                fetch.request().limit(),
+                                fetch.request().offset(),
+                                Units.formatSize(pageBytes),
+                                canEverFit ? "which is not free" : "which is more than one query can hold",
+                                budget.describeLimits())));
+        return true;
+    }
+
+    /** Spills from the result whose memory is coldest: the largest product of its bytes and its client's idle time. */
+    private void startSpills() {
+        while (manager.shouldSpill(isMemoryAwaited)) {
+            long nowNanos = System.nanoTime();
+            SegmentLog coldestLog = null;
+            Segment coldestSegment = null;
+            double maxColdness = -1;
+            for (ResultState result : spillableResults) {
+                double coldness = (double) result.log.getSpillableBytes() * (nowNanos - result.getLastFetchNanos());
+                Segment segment = coldness > maxColdness ? result.log.findSpillCandidate() : null;
+                if (segment != null && budget.hasDisk(segment.size)) {
+                    coldestLog = result.log;
+                    coldestSegment = segment;
+                    maxColdness = coldness;
+                }
+            }
+            if (coldestLog == null || coldestSegment == null) {
+                return;
+            }
+            coldestLog.spillSegment(coldestSegment);
+        }
+    }
+}

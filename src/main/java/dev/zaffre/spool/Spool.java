@@ -1,0 +1,87 @@
+package dev.zaffre.spool;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.memory.MemoryPool;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** A coordinator's store of query results, in memory and then on disk, with admission by reservation. Thread-safe. */
+public final class Spool implements AutoCloseable {
+    private static final int IO_THREAD_COUNT = 4;
+    /** How often page timeouts and failed writes are looked at while nothing else happens. */
+    private static final long TICK_MILLIS = 100;
+    /** The budget enforces the memory limit. The pool also holds pending segments and the buffers of cursors. */
+    private static final long POOL_HEADROOM = 256 << 20;
+
+    final SpoolLock lock = new SpoolLock(this::distributeSpace);
+    final MemoryPool pool;
+    final SegmentStore store;
+    final SegmentManager manager;
+    final SpaceScheduler scheduler;
+
+    private final SpoolBudget budget;
+    private final ScheduledThreadPoolExecutor ioExecutor;
+
+    /** Creates a spool that owns {@code directory}, and removes the files of an earlier process from it. */
+    public Spool(Path directory, Configuration configuration, Metrics metrics) {
+        this(new FileSegmentStore(directory), configuration, metrics);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The tick runs until the executor shuts down.
+    Spool(SegmentStore store, Configuration configuration, Metrics metrics) {
+        long memoryLimit = configuration.get(SpoolSettings.MEMORY_LIMIT);
+        long diskLimit = configuration.get(SpoolSettings.DISK_LIMIT).orElseGet(() -> store.getFreeBytes() / 2);
+        this.store = store;
+        pool = new MemoryPool(SpoolSettings.MEMORY_LIMIT.key() + " with its headroom", memoryLimit + POOL_HEADROOM);
+        budget = new SpoolBudget(memoryLimit, diskLimit);
+        ioExecutor = new ScheduledThreadPoolExecutor(
+                IO_THREAD_COUNT,
+                Thread.ofPlatform().name("spool-io-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        manager = new SegmentManager(lock, budget, pool, store, ioExecutor);
+        scheduler = new SpaceScheduler(budget, manager, configuration.get(SpoolSettings.PAGE_TIMEOUT));
+        ioExecutor.scheduleWithFixedDelay(() -> lock.update(() -> {}), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        metrics.registerGauge(
+                "zaffre_spool_memory_bytes", "Memory that holds result rows.", () -> getUsage().memoryBytes());
+        metrics.registerGauge(
+                "zaffre_spool_disk_bytes", "Disk space that holds result rows.", () -> getUsage().diskBytes());
+        metrics.registerGauge(
+                "zaffre_spool_committed_bytes", "Spool space that is used or reserved.", () -> getUsage().committedBytes());
+        metrics.registerGauge(
+                "zaffre_spool_allocated_bytes",
+                "Memory of result rows, of frames that wait for spool space, and of fetches.",
+                pool::getUsedBytes);
+    }
+
+    /** Reserves space for a result of about {@code expectedBytes} encoded bytes, or throws BUSY. */
+    public SpooledResult admitResult(List<Type> types, long expectedBytes) {
+        ResultState state = lock.updateAndGet(() -> new ResultState(
+                lock,
+                new SegmentLog(budget, manager),
+                budget.computeReservation(expectedBytes, manager.isDiskFull()),
+                budget.isSmall(expectedBytes)));
+        return new SpooledResult(this, state, types);
+    }
+
+    public SpoolUsage getUsage() {
+        return lock.read(budget::getUsage);
+    }
+
+    /** Waits for the I/O in progress. Abort every result first, so that its files are deleted. */
+    @Override
+    public void close() {
+        ioExecutor.close();
+        pool.trim();
+    }
+
+    private void distributeSpace() {
+        scheduler.distributeSpace();
+    }
+}

@@ -1,0 +1,165 @@
+package dev.zaffre.spool;
+
+import dev.zaffre.columnar.BatchDecoder;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.spool.ResultState.Fetch;
+import dev.zaffre.spool.Segment.Block;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One query's result in the spool. It holds its space until {@link #abortResult}. Thread-safe. */
+public final class SpooledResult implements ResultWriter {
+    /** A pinned block; {@code memory} is empty if the segment is on disk. */
+    private record PinnedBlock(Segment segment, Block block, Buffer memory) {}
+
+    private final Spool spool;
+    private final SpoolLock lock;
+    private final ResultState state;
+    private final List<Type> types;
+
+    SpooledResult(Spool spool, ResultState state, List<Type> types) {
+        this.spool = spool;
+        this.lock = spool.lock;
+        this.state = state;
+        this.types = List.copyOf(types);
+    }
+
+    @Override
+    public void append(Buffer frame) {
+        int frameSize = BatchDecoder.getFrameSize(frame);
+        int rowCount = BatchDecoder.getRowCount(frame);
+        Segment segment =
+                lock.updateAndGet(() -> rowCount > 0 && state.acceptsRows() ? state.log.beginAppend(frameSize) : null);
+        if (segment == null) {
+            return;
+        }
+        try {
+            segment.copyFrame(frame, frameSize);
+        } catch (RuntimeException e) {
+            abortResult(ZaffreException.from(e));
+        }
+        lock.update(() -> {
+            state.log.endAppend(segment, frameSize, rowCount);
+            state.propagateChanges();
+            if (state.log.hasPendingSegments()) {
+                spool.scheduler.addBlockedResult(state);
+            }
+        });
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlocker() {
+        return lock.<@Nullable CompletableFuture<?>>read(state::getBlocker);
+    }
+
+    @Override
+    public void finish() {
+        lock.update(state::finishRows);
+    }
+
+    @Override
+    public void fail(ZaffreException failure) {
+        lock.update(() -> {
+            if (state.acceptsRows()) {
+                abortState(failure);
+            }
+        });
+    }
+
+    @Override
+    public boolean tryReset() {
+        return lock.updateAndGet(state::tryReset);
+    }
+
+    /** Frees the result in any state. Waiting and later fetches fail with {@code cause}, unless it failed before. */
+    public void abortResult(ZaffreException cause) {
+        lock.update(() -> abortState(cause));
+    }
+
+    /** Aborts the result unless it is spooled. */
+    public void abortUnlessSpooled(ZaffreException cause) {
+        lock.update(() -> {
+            if (!state.getStatus().spooled()) {
+                abortState(cause);
+            }
+        });
+    }
+
+    /**
+     * Returns a future for the moment at which all rows of the page are in the spool and its end flag is known. The
+     * caller withdraws the request by completing or cancelling the future, for example with a timeout.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
+    public CompletableFuture<Page> awaitPage(PageRequest request) {
+        Fetch fetch = new Fetch(request, new CompletableFuture<>());
+        lock.update(() -> state.addFetch(fetch));
+        if (!fetch.page().isDone()) {
+            fetch.page().whenComplete((_, _) -> lock.update(() -> state.removeFetch(fetch)));
+        }
+        return fetch.page();
+    }
+
+    /** Returns a cursor over {@code page}, which the caller closes. */
+    public PageCursor openCursor(Page page) {
+        return new PageCursor(this, types, page, spool.pool.createContext());
+    }
+
+    public List<Type> getTypes() {
+        return types;
+    }
+
+    public ResultStatus getStatus() {
+        return lock.read(state::getStatus);
+    }
+
+    /** Returns a future that completes when every row is in the spool, and never if the result fails before. */
+    public CompletableFuture<?> whenSpooled() {
+        return state.spooledFuture;
+    }
+
+    /** Returns a future for the cause with which the result fails or is aborted. */
+    public CompletableFuture<ZaffreException> whenFailed() {
+        return state.failureFuture;
+    }
+
+    /**
+     * Copies the block that holds {@code row} to a buffer from {@code allocator}, and returns the block's first row. The
+     * segment is pinned only meanwhile, so that a slow reader holds no spool space.
+     */
+    long copyBlock(long row, IntFunction<Buffer> allocator) {
+        PinnedBlock pinned = lock.updateAndGet(() -> pinBlock(row));
+        Block block = pinned.block();
+        try {
+            Buffer target = allocator.apply(block.size());
+            if (pinned.memory().size() > 0) {
+                pinned.memory().copyTo(block.offset(), target, 0, block.size());
+            } else {
+                spool.store.readSegment(pinned.segment().id, block.offset(), target);
+            }
+            return block.firstRow();
+        } catch (IOException e) {
+            throw new ZaffreException(ErrorCode.DATA_CORRUPT, e.toString(), e);
+        } finally {
+            lock.update(() -> spool.manager.unpinSegment(pinned.segment()));
+        }
+    }
+
+    private PinnedBlock pinBlock(long row) {
+        state.checkReadable(row);
+        Segment segment = state.log.findSegment(row);
+        segment.pinCount++;
+        Buffer memory = segment.state == Segment.State.ON_DISK ? Buffer.EMPTY : segment.buffer;
+        return new PinnedBlock(segment, segment.findBlock(row), memory);
+    }
+
+    private void abortState(ZaffreException cause) {
+        state.abortResult(cause);
+        spool.scheduler.removeResult(state);
+    }
+}
