@@ -36,7 +36,7 @@ public final class BatchEncoder {
         for (Vector column : batch.columns()) {
             size += MAX_COLUMN_HEADER_SIZE + FrameFormat.getBitmapSize(rowCount);
             size += column.getLayout() == Layout.STRING
-                    ? (long) MAX_STRING_ROW_SIZE * rowCount + sumLengths(column, rowCount)
+                    ? (long) MAX_STRING_ROW_SIZE * rowCount + column.sumStringLengths(rowCount)
                     : 8L * column.getWordCount() * rowCount;
         }
         return size;
@@ -136,21 +136,5 @@ public final class BatchEncoder {
             }
         }
         return false;
-    }
-
-    private static long sumLengths(Vector column, int rowCount) {
-        Dictionary dictionary = column.dictionary();
-        Buffer values = column.values();
-        long byteCount = 0;
-        if (dictionary == null) {
-            for (int row = 0; row < rowCount; row++) {
-                byteCount += values.getLong(2L * row + 1);
-            }
-        } else {
-            for (int row = 0; row < rowCount; row++) {
-                byteCount += dictionary.getLength(values.getLong(row));
-            }
-        }
-        return byteCount;
     }
 }

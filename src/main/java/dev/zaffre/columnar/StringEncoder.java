@@ -82,7 +82,7 @@ final class StringEncoder {
     private long writeStrings(long strings, int count, long target) {
         extractLengths(strings, count, words.address());
         long bytesAddress = Packing.pack(words.address(), count, target) + 4;
-        long endAddress = copyBytes(strings, count, bytesAddress);
+        long endAddress = Strings.concatenate(strings, count, bytesAddress);
         NativeMemory.setInt(bytesAddress - 4, (int) (endAddress - bytesAddress));
         return endAddress;
     }
@@ -91,14 +91,5 @@ final class StringEncoder {
         for (int index = 0; index < count; index++) {
             NativeMemory.setLong(lengths + 8L * index, NativeMemory.getLong(strings + 16L * index + 8));
         }
-    }
-
-    private static long copyBytes(long strings, int count, long target) {
-        for (int index = 0; index < count; index++) {
-            int length = NativeMemory.getInt(strings + 16L * index + 8);
-            Strings.copy(NativeMemory.getLong(strings + 16L * index), target, length);
-            target += length;
-        }
-        return target;
     }
 }

@@ -49,6 +49,16 @@ public final class Strings {
         }
     }
 
+    /** Copies {@code count} strings of the STRING layout one after another, and returns the end address. */
+    public static long concatenate(long strings, int count, long target) {
+        for (int index = 0; index < count; index++) {
+            int length = NativeMemory.getInt(strings + 16L * index + 8);
+            copy(NativeMemory.getLong(strings + 16L * index), target, length);
+            target += length;
+        }
+        return target;
+    }
+
     public static boolean areEqual(long leftAddress, long rightAddress, int length) {
         int offset = 0;
         for (; offset + 8 <= length; offset += 8) {

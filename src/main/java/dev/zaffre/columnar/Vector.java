@@ -56,6 +56,18 @@ public record Vector(
         return dictionary != null ? dictionary.getLength(values.getLong(row)) : (int) values.getLong(2L * row + 1);
     }
 
+    /** Returns the bytes of the first {@code rowCount} strings, including whatever NULL rows point to. */
+    public long sumStringLengths(int rowCount) {
+        if (dictionary == null) {
+            return Strings.sumLengths(values, rowCount);
+        }
+        long byteCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            byteCount += dictionary.getLength(values.getLong(row));
+        }
+        return byteCount;
+    }
+
     /** Returns a view of {@code rowCount} rows from {@code firstRow} on. */
     public Vector slice(int firstRow, int rowCount) {
         long rowSize = 8L * getWordCount();

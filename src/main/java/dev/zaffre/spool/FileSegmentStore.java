@@ -56,7 +56,8 @@ final class FileSegmentStore implements SegmentStore {
             ByteBuffer bytes = target.asByteBuffer();
             while (bytes.hasRemaining()) {
                 if (file.read(bytes, offset + bytes.position()) < 0) {
-                    throw new EOFException(getPath(segmentId) + " has fewer than " + (offset + target.size()) + " bytes");
+                    throw new EOFException(
+                            getPath(segmentId) + " has fewer than " + (offset + target.size()) + " bytes");
                 }
             }
         }

@@ -105,7 +105,8 @@ final class ResultState {
     Fetch findNearestFetch() {
         Fetch nearest = null;
         for (Fetch fetch : fetches) {
-            if (nearest == null || fetch.request().getEndRow() < nearest.request().getEndRow()) {
+            if (nearest == null
+                    || fetch.request().getEndRow() < nearest.request().getEndRow()) {
                 nearest = fetch;
             }
         }
@@ -175,7 +176,10 @@ final class ResultState {
         }
         long endRow = Math.min(request.getEndRow(), log.getRowCount());
         Page page = new Page(
-                request.offset(), endRow - request.offset(), !hasLookaheadRow, log.isInMemory(request.offset(), endRow));
+                request.offset(),
+                endRow - request.offset(),
+                !hasLookaheadRow,
+                log.isInMemory(request.offset(), endRow));
         hasDeliveredRows = true;
         lock.deferAction(() -> fetch.page().complete(page));
         return true;
@@ -197,7 +201,8 @@ final class ResultState {
         if (row < acknowledgedRowCount) {
             return new ZaffreException(
                     ErrorCode.INVALID_OFFSET,
-                    "Row %d has been discarded: the rows before %d were acknowledged".formatted(row, acknowledgedRowCount));
+                    "Row %d has been discarded: the rows before %d were acknowledged"
+                            .formatted(row, acknowledgedRowCount));
         }
         if (isSpooled() && row > log.getRowCount()) {
             return new ZaffreException(

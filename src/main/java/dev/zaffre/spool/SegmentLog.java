@@ -75,7 +75,8 @@ final class SegmentLog {
             long targetSize = Math.min(appendedBytes / SEGMENT_GROWTH_DIVISOR, budget.getMaxSegmentSize());
             // The pool reuses blocks of the same size, and wastes nothing on a power of two.
             int roundedSize = (int) Long.highestOneBit(targetSize) - Buffer.PADDING;
-            lastSegment = manager.createSegment(appendedRowCount, roundedSize / 3 < frameSize ? frameSize : roundedSize);
+            lastSegment =
+                    manager.createSegment(appendedRowCount, roundedSize / 3 < frameSize ? frameSize : roundedSize);
             pendingSegments.add(lastSegment);
         }
         lastSegment.pinCount++;
@@ -134,7 +135,8 @@ final class SegmentLog {
         }
         Segment segment = spillableSegments.lastEntry().getValue();
         if (segment.equals(lastSegment) && spillableSegments.size() > 1) {
-            return Objects.requireNonNull(spillableSegments.lowerEntry(segment.firstRow)).getValue();
+            return Objects.requireNonNull(spillableSegments.lowerEntry(segment.firstRow))
+                    .getValue();
         }
         return segment.isAppending ? null : segment;
     }

@@ -163,8 +163,9 @@ final class SpaceScheduler {
         if (awaitsSpill || (canEverFit && stalledNanos <= pageTimeout.toNanos())) {
             return false;
         }
-        String message = "A page of %d rows at offset %d needs about %s of spool space, with the query's retained rows, %s"
-                + " (%s). Fetch with a smaller limit, or acknowledge retained rows";
+        String message =
+                "A page of %d rows at offset %d needs about %s of spool space, with the query's retained rows, %s"
+                        + " (%s). Fetch with a smaller limit, or acknowledge retained rows";
         result.refuseFetch(
                 fetch,
                 new ZaffreException(

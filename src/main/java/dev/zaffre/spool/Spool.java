@@ -6,8 +6,6 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.memory.MemoryPool;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -49,11 +47,17 @@ public final class Spool implements AutoCloseable {
         scheduler = new SpaceScheduler(budget, manager, configuration.get(SpoolSettings.PAGE_TIMEOUT));
         ioExecutor.scheduleWithFixedDelay(() -> lock.update(() -> {}), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         metrics.registerGauge(
-                "zaffre_spool_memory_bytes", "Memory that holds result rows.", () -> getUsage().memoryBytes());
+                "zaffre_spool_memory_bytes",
+                "Memory that holds result rows.",
+                () -> getUsage().memoryBytes());
         metrics.registerGauge(
-                "zaffre_spool_disk_bytes", "Disk space that holds result rows.", () -> getUsage().diskBytes());
+                "zaffre_spool_disk_bytes",
+                "Disk space that holds result rows.",
+                () -> getUsage().diskBytes());
         metrics.registerGauge(
-                "zaffre_spool_committed_bytes", "Spool space that is used or reserved.", () -> getUsage().committedBytes());
+                "zaffre_spool_committed_bytes",
+                "Spool space that is used or reserved.",
+                () -> getUsage().committedBytes());
         metrics.registerGauge(
                 "zaffre_spool_allocated_bytes",
                 "Memory of result rows, of frames that wait for spool space, and of fetches.",

@@ -15,7 +15,8 @@ import java.io.UncheckedIOException;
 
 /** Builds complete HTTP responses. */
 public final class HttpResponses {
-    record ErrorDetail(ErrorCode code, String message, boolean retryable) {}
+    /** The {@code error} property of the client API. */
+    public record ErrorDetail(ErrorCode code, String message, boolean retryable) {}
 
     record ErrorBody(ErrorDetail error) {}
 

@@ -140,7 +140,8 @@ public final class Query {
     void enforceTimeout(Duration timeout) {
         if (executionNanos.get() == NOT_ENDED && System.nanoTime() - submitNanos > timeout.toNanos()) {
             result.abortUnlessSpooled(new ZaffreException(
-                    ErrorCode.QUERY_TIMEOUT, "The query was not spooled within query.timeout=" + timeout.toMillis() + "ms"));
+                    ErrorCode.QUERY_TIMEOUT,
+                    "The query was not spooled within query.timeout=" + timeout.toMillis() + "ms"));
         }
     }
 
@@ -165,7 +166,9 @@ public final class Query {
         return failure == null
                 ? null
                 : new ErrorDetail(
-                        failure.getCode(), failure.getMessage(), failure.getCode().isRetryable());
+                        failure.getCode(),
+                        failure.getMessage(),
+                        failure.getCode().isRetryable());
     }
 
     private void releaseResources(ZaffreException failure) {

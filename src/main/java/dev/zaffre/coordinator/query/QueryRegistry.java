@@ -10,10 +10,8 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
-import dev.zaffre.transport.HttpResponses.ErrorDetail;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.UUID;
@@ -74,7 +72,8 @@ public final class QueryRegistry implements AutoCloseable {
                 Thread.ofPlatform().name("query-timer").daemon().factory());
         admittedCount = metrics.registerCounter("zaffre_queries_admitted_total", "Queries that were admitted.");
         refusedCount = metrics.registerCounter("zaffre_queries_refused_total", "Queries that were refused as BUSY.");
-        metrics.registerGauge("zaffre_open_queries", "Queries that are neither deleted nor expired.", openQueries::size);
+        metrics.registerGauge(
+                "zaffre_open_queries", "Queries that are neither deleted nor expired.", openQueries::size);
         timer.scheduleWithFixedDelay(
                 this::enforceTimeouts, TIMEOUT_CHECK_MILLIS, TIMEOUT_CHECK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -159,7 +158,8 @@ public final class QueryRegistry implements AutoCloseable {
         try {
             if (openQueries.size() >= maxOpenCount) {
                 throw new ZaffreException(
-                        ErrorCode.BUSY, "query.max_open_count=" + maxOpenCount + " queries are open; delete finished ones");
+                        ErrorCode.BUSY,
+                        "query.max_open_count=" + maxOpenCount + " queries are open; delete finished ones");
             }
             execution.checkCapacity();
             QueryPlan plan = execution.getPlan();

@@ -1,0 +1,128 @@
+package dev.zaffre.coordinator.http;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and validates the parameters of the client API. Anything invalid or unknown is INVALID_REQUEST. */
+final class ApiRequests {
+    private static final String DEFAULT_WAIT = "30s";
+    private static final String DEFAULT_LIMIT = "1000";
+    private static final BigInteger MAX_LONG = BigInteger.valueOf(Long.MAX_VALUE);
+
+    /** {@code limit} is that of the first page, if the response is to include it. */
+    record Submission(String sql, boolean retain, OptionalLong limit, Duration waitDuration) {}
+
+    record Fetch(long offset, long limit, long acknowledge, Duration waitDuration) {}
+
+    private ApiRequests() {}
+
+    /** {@code wait} may be in the body or in the query string. */
+    static Submission parseSubmission(ByteBuf content, QueryStringDecoder uri) {
+        String uriWait = readParameters(uri, List.of("wait")).getOrDefault("wait", DEFAULT_WAIT);
+        JsonNode body = parseObject(content);
+        body.fieldNames().forEachRemaining(name -> checkName(name, List.of("sql", "limit", "wait", "retain")));
+        String sql = readProperty(body, "sql", JsonNode::isTextual, "a string");
+        if (sql == null) {
+            throw createError("The request body has no sql property");
+        }
+        String retain = readProperty(body, "retain", JsonNode::isBoolean, "true or false");
+        String limit = readProperty(body, "limit", JsonNode::isIntegralNumber, "an integer");
+        String wait = readProperty(body, "wait", JsonNode::isValueNode, "a duration such as \"30s\"");
+        return new Submission(
+                sql,
+                Boolean.parseBoolean(retain),
+                limit == null ? OptionalLong.empty() : OptionalLong.of(parseCount("limit", limit, 1)),
+                parseWait(wait == null ? uriWait : wait));
+    }
+
+    static Fetch parseFetch(QueryStringDecoder uri) {
+        Map<String, String> parameters = readParameters(uri, List.of("offset", "limit", "wait", "acknowledge"));
+        return new Fetch(
+                parseCount("offset", parameters.getOrDefault("offset", "0"), 0),
+                parseCount("limit", parameters.getOrDefault("limit", DEFAULT_LIMIT), 1),
+                parseCount("acknowledge", parameters.getOrDefault("acknowledge", "0"), 0),
+                parseWait(parameters.getOrDefault("wait", DEFAULT_WAIT)));
+    }
+
+    private static JsonNode parseObject(ByteBuf content) {
+        try {
+            JsonNode body = Json.TEXT
+                    .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readTree(content.toString(StandardCharsets.UTF_8));
+            if (!body.isObject()) {
+                throw createError("The request body must be a JSON object such as {\"sql\": \"SELECT 1\"}");
+            }
+            return body;
+        } catch (JacksonException e) {
+            throw createError("The request body is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    private static @Nullable String readProperty(
+            JsonNode body, String name, Predicate<JsonNode> isValid, String expected) {
+        if (!body.hasNonNull(name)) {
+            return null;
+        }
+        if (!isValid.test(body.get(name))) {
+            throw createError(name + " is " + body.get(name) + ", expected " + expected);
+        }
+        return body.get(name).asText();
+    }
+
+    private static Map<String, String> readParameters(QueryStringDecoder uri, List<String> knownNames) {
+        Map<String, String> parameters = new HashMap<>();
+        try {
+            uri.parameters().forEach((name, values) -> {
+                checkName(name, knownNames);
+                parameters.put(name, String.join(",", values));
+            });
+        } catch (IllegalArgumentException e) {
+            throw createError("The query string is malformed: " + e.getMessage());
+        }
+        return parameters;
+    }
+
+    private static void checkName(String name, List<String> knownNames) {
+        if (!knownNames.contains(name)) {
+            throw createError("Unknown parameter '" + name + "', expected one of " + String.join(", ", knownNames));
+        }
+    }
+
+    /** Parses an integer; one beyond the range of a long counts as the largest long. */
+    private static long parseCount(String name, String text, long minimum) {
+        boolean isDigits = !text.isEmpty() && text.chars().allMatch(digit -> digit >= '0' && digit <= '9');
+        long count = isDigits ? new BigInteger(text).min(MAX_LONG).longValue() : -1;
+        if (count < minimum) {
+            throw createError(name + " is '" + text + "', expected an integer of " + minimum + " or more");
+        }
+        return count;
+    }
+
+    private static Duration parseWait(String text) {
+        try {
+            return Units.parseDuration(text);
+        } catch (IllegalArgumentException e) {
+            throw createError("wait is '" + text + "': " + e.getMessage());
+        }
+    }
+
+    private static ZaffreException createError(String message) {
+        return new ZaffreException(ErrorCode.INVALID_REQUEST, message);
+    }
+}

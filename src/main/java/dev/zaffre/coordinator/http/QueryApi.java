@@ -1,0 +1,194 @@
+package dev.zaffre.coordinator.http;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
+import dev.zaffre.common.NodeSettings;
+import dev.zaffre.coordinator.http.ApiRequests.Fetch;
+import dev.zaffre.coordinator.http.ApiRequests.Submission;
+import dev.zaffre.coordinator.query.Query;
+import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.coordinator.query.QueryState;
+import dev.zaffre.spool.Page;
+import dev.zaffre.transport.HttpHandler;
+import dev.zaffre.transport.HttpResponses;
+import dev.zaffre.transport.HttpResponses.ErrorDetail;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The client API under {@code /v1/queries}, which docs/api.md describes. Close it after its server. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+public final class QueryApi implements HttpHandler, AutoCloseable {
+    private static final Pattern PATH = Pattern.compile("/v1/queries(?:/(?<id>[^/]+)(?<rows>/rows)?)?");
+
+    record ColumnBody(String name, String type) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record SubmissionBody(
+            String queryId,
+            QueryState state,
+            List<ColumnBody> columns,
+            @Nullable ErrorDetail error) {}
+
+    record PendingPageBody(QueryState state, long nextOffset, boolean endOfResults) {}
+
+    private final QueryRegistry registry;
+    private final PageSender sender;
+
+    public QueryApi(QueryRegistry registry, Configuration configuration) {
+        this.registry = registry;
+        this.sender = new PageSender(configuration.get(NodeSettings.CPU_COUNT));
+    }
+
+    @Override
+    public void handleRequest(FullHttpRequest request, Channel channel) {
+        QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+        Matcher path = PATH.matcher(uri.rawPath());
+        if (!path.matches()) {
+            channel.writeAndFlush(HttpResponses.createNotFound(uri.rawPath()));
+            return;
+        }
+        String queryId = path.group("id");
+        HttpMethod method = request.method();
+        if (queryId == null && method.equals(HttpMethod.POST)) {
+            submitQuery(ApiRequests.parseSubmission(request.content(), uri), request.protocolVersion(), channel);
+        } else if (queryId == null) {
+            channel.writeAndFlush(createMethodError(method, "POST"));
+        } else if (path.group("rows") == null) {
+            channel.writeAndFlush(handleQueryRequest(method, queryId));
+        } else if (method.equals(HttpMethod.GET)) {
+            fetchPage(registry.getQuery(queryId), ApiRequests.parseFetch(uri), request, channel);
+        } else {
+            channel.writeAndFlush(createMethodError(method, "GET"));
+        }
+    }
+
+    @Override
+    public void close() {
+        sender.close();
+    }
+
+    private FullHttpResponse handleQueryRequest(HttpMethod method, String queryId) {
+        if (method.equals(HttpMethod.GET)) {
+            return HttpResponses.createJson(HttpResponseStatus.OK, registry.getStatus(queryId));
+        }
+        if (method.equals(HttpMethod.DELETE)) {
+            registry.deleteQuery(queryId);
+            return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT);
+        }
+        return createMethodError(method, "GET, DELETE");
+    }
+
+    private void submitQuery(Submission submission, HttpVersion version, Channel channel) {
+        awaitResult(
+                registry.submitQuery(submission.sql(), submission.retain()),
+                channel,
+                query -> awaitFirstPage(query, submission, version, channel),
+                failure -> channel.writeAndFlush(HttpResponses.createError(failure)));
+    }
+
+    private void awaitFirstPage(Query query, Submission submission, HttpVersion version, Channel channel) {
+        if (submission.limit().isEmpty()) {
+            sendSubmission(query, channel);
+            return;
+        }
+        awaitResult(
+                query.awaitPage(0, submission.limit().getAsLong(), 0, submission.waitDuration()),
+                channel,
+                page -> {
+                    String body =
+                            Json.TEXT.valueToTree(describeSubmission(query)).toString();
+                    String prefix = body.substring(0, body.length() - 1) + ",\"page\":";
+                    DefaultHttpResponse response = new DefaultHttpResponse(version, HttpResponseStatus.CREATED);
+                    sender.sendPage(query, page, new JsonPageEncoder(page, prefix, "}"), response, channel);
+                },
+                _ -> sendSubmission(query, channel));
+    }
+
+    /** A client that has disconnected cannot learn the id, so its query is deleted. */
+    private void sendSubmission(Query query, Channel channel) {
+        channel.writeAndFlush(HttpResponses.createJson(HttpResponseStatus.CREATED, describeSubmission(query)))
+                .addListener(write -> {
+                    if (!write.isSuccess()) {
+                        registry.deleteQuery(query.getId());
+                    }
+                });
+    }
+
+    private static SubmissionBody describeSubmission(Query query) {
+        List<ColumnBody> columns = query.getColumns().stream()
+                .map(column -> new ColumnBody(column.name(), column.type().toString()))
+                .toList();
+        return new SubmissionBody(query.getId(), query.getState(), columns, query.getError());
+    }
+
+    private void fetchPage(Query query, Fetch fetch, FullHttpRequest request, Channel channel) {
+        boolean isArrow = request.headers().get(HttpHeaderNames.ACCEPT, "").contains(ArrowPageEncoder.CONTENT_TYPE);
+        DefaultHttpResponse response = new DefaultHttpResponse(request.protocolVersion(), HttpResponseStatus.OK);
+        awaitResult(
+                query.awaitPage(fetch.offset(), fetch.limit(), fetch.acknowledge(), fetch.waitDuration()),
+                channel,
+                page -> sender.sendPage(query, page, createEncoder(query, page, isArrow), response, channel),
+                failure -> channel.writeAndFlush(
+                        failure instanceof TimeoutException
+                                ? HttpResponses.createJson(
+                                        HttpResponseStatus.ACCEPTED,
+                                        new PendingPageBody(query.getState(), fetch.offset(), false))
+                                : HttpResponses.createError(failure)));
+    }
+
+    private static PageEncoder createEncoder(Query query, Page page, boolean isArrow) {
+        return isArrow ? new ArrowPageEncoder(query.getColumns()) : new JsonPageEncoder(page, "", "");
+    }
+
+    /**
+     * Runs one of the actions on the channel's event loop, which keeps the work off the thread that completes {@code
+     * future}. The future is cancelled if the client disconnects first.
+     */
+    private static <T> void awaitResult(
+            CompletableFuture<T> future,
+            Channel channel,
+            Consumer<T> successAction,
+            Consumer<Throwable> failureAction) {
+        ChannelFutureListener closeListener = _ -> future.cancel(false);
+        channel.closeFuture().addListener(closeListener);
+        future.whenComplete((_, failure) -> channel.eventLoop().execute(() -> {
+            channel.closeFuture().removeListener(closeListener);
+            try {
+                if (failure == null) {
+                    successAction.accept(future.resultNow());
+                } else {
+                    failureAction.accept(failure);
+                }
+            } catch (RuntimeException e) {
+                channel.writeAndFlush(HttpResponses.createError(e));
+            }
+        }));
+    }
+
+    private static FullHttpResponse createMethodError(HttpMethod method, String allowedMethods) {
+        FullHttpResponse response = HttpResponses.createError(
+                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                ErrorCode.INVALID_REQUEST,
+                "The method is " + method + ", expected " + allowedMethods);
+        response.headers().set(HttpHeaderNames.ALLOW, allowedMethods);
+        return response;
+    }
+}
