@@ -1,0 +1,212 @@
+package dev.zaffre.coordinator.http;
+
+import static dev.zaffre.testing.RandomRows.ALL_TYPES;
+import static dev.zaffre.testing.RandomRows.generateRows;
+import static dev.zaffre.testing.RandomRows.toComparable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.spool.NumberedRows;
+import dev.zaffre.testing.OperatorHarness;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.util.Text;
+import org.apache.arrow.vector.util.ValueVectorUtility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PageFormatTest {
+    private final OperatorHarness harness = new OperatorHarness(4096);
+    private ApiHarness api;
+
+    @BeforeEach
+    void startServer(@TempDir Path directory) {
+        api = new ApiHarness(directory);
+    }
+
+    @AfterEach
+    void stopServer() {
+        api.close();
+        harness.close();
+    }
+
+    @Test
+    void bothFormatsCarryEveryValueOfEveryType() throws IOException {
+        Random random = new Random(1);
+        List<List<Object>> rows = new ArrayList<>();
+        List<Batch> batches = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            List<List<Object>> batchRows = generateRows(random, ALL_TYPES, 1 + random.nextInt(1 << random.nextInt(10)));
+            rows.addAll(batchRows);
+            batches.add(harness.createBatch(ALL_TYPES, batchRows));
+        }
+        String queryId = submitBatches(ALL_TYPES, batches);
+        for (int offset = 0, limit = 1; offset < rows.size(); offset += limit, limit = 1 + random.nextInt(1500)) {
+            var expectedRows = toComparable(rows.subList(offset, Math.min(rows.size(), offset + limit)));
+            assertThat(fetchJsonRows(queryId, offset, limit)).isEqualTo(expectedRows);
+            assertThat(fetchArrowRows(queryId, offset, limit)).isEqualTo(expectedRows);
+        }
+    }
+
+    @Test
+    void anEmptyArrowPageHasTheNaturalTypes() throws IOException {
+        byte[] body = api.fetchArrow(submitBatches(ALL_TYPES, List.of()), 0, 1)
+                .response()
+                .body();
+        try (RootAllocator allocator = new RootAllocator();
+                ArrowStreamReader reader = new ArrowStreamReader(new ByteArrayInputStream(body), allocator)) {
+            assertThat(reader.getVectorSchemaRoot().getFieldVectors().stream()
+                            .map(FieldVector::getMinorType)
+                            .toList())
+                    .hasToString("[BIT, TINYINT, SMALLINT, INT, BIGINT, FLOAT4, FLOAT8, DECIMAL, DECIMAL, DECIMAL,"
+                            + " DECIMAL, VARCHAR, VARBINARY, DATEDAY, TIMESTAMPMICRO]");
+            assertThat(reader.loadNextBatch()).isFalse();
+        }
+    }
+
+    @Test
+    void jsonSpellsExtremeValuesAsDocumented() {
+        assertThat(formatJson(Type.BIGINT, Long.MIN_VALUE, Long.MAX_VALUE, 0L, -1L, 99_999_999L, 100_000_000L))
+                .isEqualTo("[-9223372036854775808],[9223372036854775807],[0],[-1],[99999999],[100000000]");
+        assertThat(formatJson(Type.DOUBLE, Double.NaN, Double.NEGATIVE_INFINITY, -0.0, 1e300))
+                .isEqualTo("[\"NaN\"],[\"-Infinity\"],[-0.0],[1.0E300]");
+        assertThat(formatJson(Type.decimal(12, 2), new BigDecimal("-0.05"), new BigDecimal("10.00")))
+                .isEqualTo("[\"-0.05\"],[\"10.00\"]");
+        String fraction = "-0." + "9".repeat(38);
+        assertThat(formatJson(Type.decimal(38, 38), new BigDecimal(fraction))).isEqualTo("[\"" + fraction + "\"]");
+        assertThat(formatJson(Type.DATE, LocalDate.of(1, 2, 3), LocalDate.of(10_000, 1, 1)))
+                .isEqualTo("[\"0001-02-03\"],[\"+10000-01-01\"]");
+        assertThat(formatJson(
+                        Type.TIMESTAMP,
+                        LocalDateTime.of(2025, 1, 2, 0, 0),
+                        LocalDateTime.of(1969, 12, 31, 23, 59, 59, 1000)))
+                .isEqualTo("[\"2025-01-02T00:00:00\"],[\"1969-12-31T23:59:59.000001\"]");
+    }
+
+    @Test
+    void jsonReplacesEachByteOfInvalidUtf8() {
+        List<List<byte[]>> rows = List.of("61ff62", "e282", "c080", "eda080", "f4908080", "e282ac").stream()
+                .map(hex -> List.of(HexFormat.of().parseHex(hex)))
+                .toList();
+        String queryId =
+                submitBatches(List.of(Type.VARCHAR), List.of(harness.createBatch(List.of(Type.VARBINARY), rows)));
+        assertThat(api.fetchPage(queryId, 0, 10).readJson().get("rows"))
+                .extracting(row -> row.get(0).asText().replace('\uFFFD', '?'))
+                .containsExactly("a?b", "??", "??", "???", "????", "€");
+    }
+
+    @Test
+    void aLargeDictionaryEntryThatEveryRowRepeatsIsSentInParts() throws IOException {
+        String text = "x".repeat(300_000);
+        Vector entry = harness.createBatch(List.of(Type.VARCHAR), List.of(List.of(text)))
+                .getColumn(0);
+        MemoryContext memory = harness.getFragment().memory();
+        Dictionary dictionary = new Dictionary(memory, 2, text.length());
+        Vector codes = new Vector(Type.VARCHAR, memory.allocate(8 * 50), null, dictionary);
+        for (int row = 0; row < 50; row++) {
+            codes.values().setLong(row, dictionary.intern(entry.getStringAddress(0), text.length()));
+        }
+        String queryId = submitBatches(List.of(Type.VARCHAR), List.of(new Batch(50, List.of(codes))));
+        assertThat(fetchArrowRows(queryId, 0, 50)).hasSize(50).containsOnly(List.of(text));
+    }
+
+    private String submitBatches(List<Type> types, List<Batch> batches) {
+        FakeQuery query = new FakeQuery(types, 1, 1);
+        String queryId = api.submitQuery(query);
+        batches.forEach(batch -> NumberedRows.appendBatch(query.getWriter(), batch));
+        query.getWriter().finish();
+        return queryId;
+    }
+
+    private String formatJson(Type type, Object... values) {
+        Batch batch = harness.createBatch(
+                List.of(type), List.of(values).stream().map(List::of).toList());
+        String body = new String(
+                api.fetchPage(submitBatches(List.of(type), List.of(batch)), 0, 100)
+                        .response()
+                        .body(),
+                UTF_8);
+        return body.substring(body.indexOf('[') + 1, body.lastIndexOf(']'));
+    }
+
+    private List<List<Object>> fetchJsonRows(String queryId, long offset, long limit) {
+        return toComparable(api.fetchPage(queryId, offset, limit)
+                .readJson()
+                .get("rows")
+                .valueStream()
+                .map(row -> IntStream.range(0, row.size())
+                        .mapToObj(index -> parseJsonValue(ALL_TYPES.get(index), row.get(index)))
+                        .toList())
+                .toList());
+    }
+
+    private static Object parseJsonValue(Type type, JsonNode value) {
+        if (value.isNull()) {
+            return null;
+        }
+        return switch (type.kind()) {
+            case BOOLEAN -> value.booleanValue();
+            case TINYINT, SMALLINT, INTEGER, BIGINT -> value.longValue();
+            case REAL -> (double) value.floatValue();
+            case DOUBLE -> value.doubleValue();
+            case DECIMAL -> new BigDecimal(value.textValue());
+            case VARCHAR -> value.textValue();
+            case VARBINARY -> Base64.getDecoder().decode(value.textValue());
+            case DATE -> LocalDate.parse(value.textValue());
+            case TIMESTAMP -> LocalDateTime.parse(value.textValue());
+        };
+    }
+
+    private List<List<Object>> fetchArrowRows(String queryId, long offset, long limit) throws IOException {
+        byte[] body = api.fetchArrow(queryId, offset, limit).response().body();
+        List<List<Object>> rows = new ArrayList<>();
+        try (RootAllocator allocator = new RootAllocator();
+                ArrowStreamReader reader = new ArrowStreamReader(new ByteArrayInputStream(body), allocator)) {
+            VectorSchemaRoot root = reader.getVectorSchemaRoot();
+            while (reader.loadNextBatch()) {
+                ValueVectorUtility.validate(root);
+                IntStream.range(0, root.getRowCount())
+                        .forEach(row -> rows.add(root.getFieldVectors().stream()
+                                .map(vector -> readArrowValue(vector, row))
+                                .toList()));
+            }
+        }
+        return toComparable(rows);
+    }
+
+    private static Object readArrowValue(FieldVector vector, int row) {
+        return switch (vector.getObject(row)) {
+            case null -> null;
+            case Integer days when vector instanceof DateDayVector -> LocalDate.ofEpochDay(days);
+            case Byte value -> value.longValue();
+            case Short value -> value.longValue();
+            case Integer value -> value.longValue();
+            case Float value -> value.doubleValue();
+            case Text value -> value.toString();
+            case Object value -> value;
+        };
+    }
+}
