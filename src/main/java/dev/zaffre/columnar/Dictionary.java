@@ -47,15 +47,9 @@ public final class Dictionary {
     /** Returns the code of a string, which is added if it is new, or {@link #FULL}. */
     public synchronized int intern(long address, int length) {
         long hash = Strings.hash(address, length);
-        long slotMask = slots.size() / 4 - 1;
-        long slot = hash & slotMask;
-        for (; slots.getInt(slot) != 0; slot = (slot + 1) & slotMask) {
-            int code = slots.getInt(slot) - 1;
-            if (getHash(code) == hash
-                    && getLength(code) == length
-                    && Strings.areEqual(getAddress(code), address, length)) {
-                return code;
-            }
+        long slot = findSlot(hash, address, length);
+        if (slots.getInt(slot) != 0) {
+            return slots.getInt(slot) - 1;
         }
         int code = size;
         if (code == capacity || bytes.getAllocatedBytes() + length > maxByteCount) {
@@ -69,6 +63,11 @@ public final class Dictionary {
         slots.setInt(slot, code + 1);
         size = code + 1;
         return code;
+    }
+
+    /** Returns the code of a string, or -1 if it has none. */
+    public synchronized int findCode(long address, int length) {
+        return slots.getInt(findSlot(Strings.hash(address, length), address, length)) - 1;
     }
 
     /** Returns the number of strings. It is above every code that the caller has seen, and may grow at any time. */
@@ -92,5 +91,21 @@ public final class Dictionary {
     /** Returns the strings as a flat vector of {@link #getSize} rows, indexed by code. */
     public Vector asVector(Type type) {
         return new Vector(type, strings, null, null);
+    }
+
+    /** Returns the slot of a string, or the empty slot where it belongs. */
+    @GuardedBy("this")
+    private long findSlot(long hash, long address, int length) {
+        long slotMask = slots.size() / 4 - 1;
+        long slot = hash & slotMask;
+        for (; slots.getInt(slot) != 0; slot = (slot + 1) & slotMask) {
+            int code = slots.getInt(slot) - 1;
+            if (getHash(code) == hash
+                    && getLength(code) == length
+                    && Strings.areEqual(getAddress(code), address, length)) {
+                break;
+            }
+        }
+        return slot;
     }
 }

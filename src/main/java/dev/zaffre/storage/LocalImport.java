@@ -144,7 +144,7 @@ public final class LocalImport {
             SourceFile file = table.getFiles().get(fileIndex);
             for (String workerId : manifest.entries().get(fileIndex).workerIds()) {
                 if (!hasCopy(workerId, file.file())) {
-                    file.copyTo(requireNonNull(workers.get(workerId)));
+                    requireNonNull(workers.get(workerId)).writeCopy(file.getIndex(), file::writeContent);
                 }
             }
         });

@@ -9,7 +9,6 @@ import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Partitions;
-import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.manifest.ValueOrder;
 import dev.zaffre.storage.parquet.ChunkDecoder;
 import dev.zaffre.storage.parquet.ChunkLocation;
@@ -46,16 +45,15 @@ record SourceFile(Path path, DataFile file, ParquetFile parquet) {
         return new FileIndex(file, parquet.layout());
     }
 
-    void copyTo(StorageDirectory directory) throws IOException {
-        directory.writeCopy(getIndex(), target -> {
-            try (FileChannel source = FileChannel.open(path)) {
-                while (target.position() < file.size()) {
-                    if (source.transferTo(target.position(), file.size() - target.position(), target) == 0) {
-                        throw new IOException(path + " was truncated during the import");
-                    }
+    /** Copies the file to the empty {@code target}. */
+    void writeContent(FileChannel target) throws IOException {
+        try (FileChannel source = FileChannel.open(path)) {
+            while (target.position() < file.size()) {
+                if (source.transferTo(target.position(), file.size() - target.position(), target) == 0) {
+                    throw new IOException(path + " was truncated during the import");
                 }
             }
-        });
+        }
     }
 
     List<Vector> readSplit(int splitIndex, List<Column> columns, MemoryContext memory) {

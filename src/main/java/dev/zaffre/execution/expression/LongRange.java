@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param negated whether the values outside {@code minimum} to {@code maximum} pass
  */
-record LongRange(Expression operand, long minimum, long maximum, boolean negated) implements Kernel {
+public record LongRange(Expression operand, long minimum, long maximum, boolean negated) implements Kernel {
     private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
     private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
 
     /** Returns the range if {@code expression} compares a LONG operand with a literal that is not NULL. */
-    static @Nullable LongRange fromComparison(Expression expression) {
+    public static @Nullable LongRange fromComparison(Expression expression) {
         if (!(expression instanceof Call call) || !ComparisonKernel.isComparison(call.function())) {
             return null;
         }
@@ -71,7 +71,7 @@ record LongRange(Expression operand, long minimum, long maximum, boolean negated
     }
 
     /** Returns the values in both ranges, neither of which is negated. */
-    LongRange intersect(LongRange other) {
+    public LongRange intersect(LongRange other) {
         return clamp(
                 operand,
                 BigDecimal.valueOf(Math.max(minimum, other.minimum)),

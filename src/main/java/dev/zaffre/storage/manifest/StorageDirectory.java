@@ -101,7 +101,7 @@ public final class StorageDirectory {
         }
     }
 
-    public void writeIndex(FileIndex index) throws IOException {
+    private void writeIndex(FileIndex index) throws IOException {
         writeBytes(getIndexName(index.file().id()), MetadataCodec.encode(index));
     }
 
@@ -109,6 +109,20 @@ public final class StorageDirectory {
     public void writeCopy(FileIndex index, ContentWriter content) throws IOException {
         writeFile(getDataName(index.file().id()), content);
         writeIndex(index);
+    }
+
+    /** Makes the file at {@code source} readable as a copy, until {@link #deleteLinks}. */
+    public void writeLink(FileIndex index, Path source) throws IOException {
+        writeIndex(index);
+        Files.createSymbolicLink(resolve(getDataName(index.file().id())), source.toAbsolutePath());
+    }
+
+    public void deleteLinks() throws IOException {
+        for (long fileId : listFileIds()) {
+            if (Files.isSymbolicLink(resolve(getDataName(fileId)))) {
+                deleteCopy(fileId);
+            }
+        }
     }
 
     /** Returns the data files of which a copy or an index exists. */

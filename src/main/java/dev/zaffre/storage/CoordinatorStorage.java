@@ -1,0 +1,246 @@
+package dev.zaffre.storage;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.TableAdministration.TableList;
+import dev.zaffre.storage.TableAdministration.TableSummary;
+import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.CatalogStore;
+import dev.zaffre.storage.replica.FileTransfer;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.Holdings.Worker;
+import dev.zaffre.storage.replica.ReplicaPlan;
+import dev.zaffre.storage.replica.StorageMessages;
+import dev.zaffre.storage.replica.StorageMessages.Instructions;
+import dev.zaffre.storage.replica.StorageMessages.Report;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Response;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tables as one coordinator knows them, and which workers hold their files. The coordinator adopts any newer
+ * catalog that a worker reports. Half of the workers store each confirmed change, so the reports of a majority prove
+ * that its catalog is the newest; until then it neither changes tables nor lets workers delete files.
+ */
+public final class CoordinatorStorage implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorStorage.class);
+    private static final long PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record CachedPlan(ReplicaPlan plan, TableSet tables, long creationNanos) {}
+
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Holdings holdings = new Holdings();
+    private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
+    private final String writerId;
+    private final boolean isWriter;
+    private final Duration restoreDelay;
+    private final CatalogStore store;
+    private final TablePins pins;
+    private final TableWriter writer;
+    private volatile boolean hasQuorum;
+
+    @GuardedBy("this")
+    private @Nullable CachedPlan cachedPlan;
+
+    /** Registers handlers, so {@code transport} is not started yet. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The stages cannot fail.
+    public CoordinatorStorage(NodeOptions options, Transport transport) {
+        Configuration configuration = options.configuration();
+        writerId = configuration.get(StorageSettings.WRITER);
+        isWriter = writerId.equals(options.nodeId());
+        restoreDelay = configuration.get(StorageSettings.RESTORE_DELAY);
+        StorageDirectory directory = new StorageDirectory(options.directory());
+        store = new CatalogStore(directory);
+        pins = new TablePins(store, this::requestReports);
+        writer = new TableWriter(transport.getAddress(), directory, store, pins, holdings, executor);
+        try {
+            directory.deleteTemporaryFiles();
+            directory.deleteLinks();
+            pins.activateStoredCatalog();
+        } catch (IOException e) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION, "Cannot use the directory " + options.directory() + ": " + e, e);
+        }
+        registerHandlers(transport, directory);
+        ready.completeOnTimeout(
+                        false,
+                        configuration.get(StorageSettings.RECOVERY_TIMEOUT).toNanos(),
+                        TimeUnit.NANOSECONDS)
+                .thenRun(this::requestReports);
+    }
+
+    /**
+     * Returns a future that completes when a majority of the workers have reported their catalogs, or after
+     * {@link StorageSettings#RECOVERY_TIMEOUT}.
+     */
+    public CompletableFuture<?> whenReady() {
+        return ready.copy();
+    }
+
+    /** Pins the current version of every table. Throws BUSY before {@link #whenReady} has completed. */
+    public TableSnapshot pinTables() {
+        if (!ready.isDone()) {
+            throw new ZaffreException(ErrorCode.BUSY, "The coordinator is recovering its tables from the workers");
+        }
+        return pins.pinCurrent();
+    }
+
+    /** Returns the sorted ids of the connected workers that report a copy of the file. It takes no lock. */
+    public List<String> getHolders(long fileId) {
+        return holdings.getHolders(fileId);
+    }
+
+    /**
+     * Forgets the files of a worker until it reports again. A worker whose connection closes is forgotten without this
+     * call.
+     */
+    public void removeWorker(String workerId) {
+        Worker worker = holdings.removeWorker(workerId);
+        if (worker != null) {
+            requestReport(worker);
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void registerHandlers(Transport transport, StorageDirectory directory) {
+        FileTransfer.registerHandler(transport, directory, executor);
+        transport.registerHandler(StorageMessages.REPORT, (connection, report, _) -> {
+            // On the event loop, so that the reports of one worker apply in order.
+            holdings.addReport(connection, report);
+            return CompletableFuture.supplyAsync(() -> Response.of(answerReport(connection, report)), executor);
+        });
+        BlockingHandlers handlers = new BlockingHandlers(transport, executor);
+        handlers.register(TableAdministration.CHANGE_TABLE, (_, change) -> changeTable(change));
+        handlers.register(TableAdministration.LIST_TABLES, (_, _) -> listTables());
+    }
+
+    private Instructions answerReport(Connection connection, Report report) {
+        adoptCatalog(connection, report.generation());
+        boolean mayDelete = hasQuorum && !writer.isChanging();
+        TableSet tables = pins.getCurrent();
+        ReplicaPlan plan = getPlan(tables);
+        String workerId = connection.getPeer().nodeId();
+        // A running query may read any holder, so a surplus copy is deleted only while there is none.
+        Set<Long> unneededFileIds = Stream.concat(report.heldFileIds().stream(), report.damagedFileIds().stream())
+                .filter(id ->
+                        mayDelete && (!pins.isReferenced(id) || (plan.isSurplus(workerId, id) && !pins.hasPins())))
+                .collect(Collectors.toSet());
+        return new Instructions(
+                tables.getState().generation(),
+                ready.isDone(),
+                isWriter,
+                plan.listMissingFiles(workerId),
+                unneededFileIds);
+    }
+
+    private void adoptCatalog(Connection worker, long generation) {
+        try {
+            if (generation > pins.getCurrent().getState().generation()) {
+                store.pull(worker, generation);
+                pins.activateStoredCatalog();
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot copy the catalog of {}: {}", worker, e.getMessage());
+        }
+        if (!hasQuorum && isConfirmedByMajority(pins.getCurrent().getState())) {
+            hasQuorum = true;
+            ready.complete(true);
+        }
+    }
+
+    private boolean isConfirmedByMajority(CatalogState state) {
+        List<Worker> workers = holdings.listWorkers();
+        Set<String> voterIds = Set.copyOf(state.workerIds());
+        long voteCount = workers.stream()
+                .filter(worker -> worker.report().generation() > 0 && voterIds.contains(worker.id()))
+                .count();
+        return 2 * voteCount > voterIds.size()
+                && workers.stream().allMatch(worker -> worker.report().generation() <= state.generation());
+    }
+
+    private synchronized ReplicaPlan getPlan(TableSet tables) {
+        long now = System.nanoTime();
+        if (cachedPlan == null
+                || !cachedPlan.tables().equals(tables)
+                || now - cachedPlan.creationNanos() > PLAN_LIFETIME_NANOS) {
+            cachedPlan = new CachedPlan(new ReplicaPlan(tables.listManifests(), holdings, restoreDelay), tables, now);
+        }
+        return cachedPlan.plan();
+    }
+
+    private TableList changeTable(TableChange change) throws IOException {
+        if (!isWriter) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Only " + writerId + " changes tables; see " + StorageSettings.WRITER.key());
+        }
+        ready.join();
+        if (!hasQuorum && store.getState().generation() > 0) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "Tables cannot change until a majority of "
+                            + store.getState().workerIds() + " have connected");
+        }
+        try {
+            writer.applyChange(change);
+        } finally {
+            requestReports();
+        }
+        return listTables();
+    }
+
+    private TableList listTables() {
+        ready.join();
+        return new TableList(
+                pins.getCurrent().listManifests().stream().map(this::summarize).toList());
+    }
+
+    private TableSummary summarize(Manifest manifest) {
+        List<Manifest.Entry> entries = manifest.entries();
+        return new TableSummary(
+                manifest.schema().name(),
+                manifest.schema().version(),
+                manifest.schema().rowCount(),
+                entries.size(),
+                entries.stream().mapToLong(entry -> entry.file().size()).sum(),
+                manifest.replicaCount(),
+                entries.stream()
+                        .mapToInt(entry -> getHolders(entry.file().id()).size())
+                        .min()
+                        .orElse(0),
+                manifest.schema().failure());
+    }
+
+    private void requestReports() {
+        holdings.listWorkers().forEach(CoordinatorStorage::requestReport);
+    }
+
+    private static void requestReport(Worker worker) {
+        worker.connection().send(StorageMessages.RECONCILE, Empty.INSTANCE);
+    }
+}

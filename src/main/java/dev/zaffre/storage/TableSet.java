@@ -1,0 +1,67 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.replica.CatalogStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The table versions of one generation of the catalog. Immutable. */
+final class TableSet {
+    static final TableSet EMPTY = new TableSet(CatalogState.EMPTY, Map.of());
+
+    private final CatalogState state;
+    private final Map<String, TableVersion> tablesByName;
+    private final List<TableSchema> schemas;
+
+    private TableSet(CatalogState state, Map<String, TableVersion> tablesByName) {
+        this.state = state;
+        this.tablesByName = tablesByName;
+        schemas = listManifests().stream().map(Manifest::schema).toList();
+    }
+
+    /** Returns the set of {@code next}, which shares the unchanged versions of this one. */
+    TableSet advanceTo(CatalogState next, CatalogStore store) throws IOException {
+        Map<String, TableVersion> tables = new TreeMap<>();
+        for (Map.Entry<String, String> table : next.manifestIds().entrySet()) {
+            boolean isUnchanged = table.getValue().equals(state.manifestIds().get(table.getKey()));
+            TableVersion previous = isUnchanged ? findTable(table.getKey()) : null;
+            tables.put(
+                    table.getKey(),
+                    previous != null ? previous : new TableVersion(store.readManifest(table.getValue())));
+        }
+        return new TableSet(next, tables);
+    }
+
+    CatalogState getState() {
+        return state;
+    }
+
+    List<TableSchema> getSchemas() {
+        return schemas;
+    }
+
+    List<Manifest> listManifests() {
+        return tablesByName.values().stream().map(TableVersion::getManifest).toList();
+    }
+
+    @Nullable
+    TableVersion findTable(String name) {
+        return tablesByName.get(name);
+    }
+
+    @Nullable
+    String findFileName(long fileId) {
+        for (TableVersion table : tablesByName.values()) {
+            String name = table.findFileName(fileId);
+            if (name != null) {
+                return name;
+            }
+        }
+        return null;
+    }
+}

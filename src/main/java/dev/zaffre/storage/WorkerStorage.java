@@ -1,0 +1,117 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.StorageSettings.CacheMode;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.FileTransfer;
+import dev.zaffre.storage.replica.Reconciler;
+import dev.zaffre.storage.replica.StorageMessages;
+import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
+import dev.zaffre.storage.scan.ColumnCache;
+import dev.zaffre.storage.scan.ScanFactory;
+import dev.zaffre.storage.scan.ScanMetrics;
+import dev.zaffre.storage.scan.ScanSplit;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The tables on one worker: its copies of files, their repair, and scans through the column cache. */
+public final class WorkerStorage implements AutoCloseable {
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("storage-", 0).daemon().factory());
+    private final Reconciler reconciler;
+    private final ColumnCache cache;
+    private final ScanMetrics scanMetrics;
+
+    /** Registers handlers, so {@code transport} is not started yet. The cache may fill {@code cachePool}. */
+    public WorkerStorage(NodeOptions options, Transport transport, MemoryPool cachePool, Metrics metrics) {
+        Configuration configuration = options.configuration();
+        StorageDirectory directory = new StorageDirectory(options.directory());
+        try {
+            reconciler = new Reconciler(transport, directory, configuration.get(StorageSettings.RECOVERY_TIMEOUT));
+        } catch (IOException e) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION, "Cannot use the directory " + options.directory() + ": " + e, e);
+        }
+        boolean isCacheOn = configuration.get(StorageSettings.COLUMN_CACHE) == CacheMode.ON;
+        cache = new ColumnCache(cachePool, isCacheOn ? cachePool.getLimit() : 0);
+        scanMetrics = ScanMetrics.register(metrics);
+        registerHandlers(transport, directory);
+        reconciler.start(executor, configuration.get(StorageSettings.VERIFICATION_TIMEOUT));
+    }
+
+    /**
+     * Reports this worker's files to a coordinator, now and on every change until the connection closes. Call it for
+     * each new connection. The future completes when the coordinator knows the files.
+     */
+    public CompletableFuture<?> connect(Connection coordinator) {
+        return reconciler.addCoordinator(coordinator);
+    }
+
+    /**
+     * Returns a future that completes when the worker has the current catalog and an intact copy of each of its files,
+     * except those that no live worker holds.
+     */
+    public CompletableFuture<?> whenCaughtUp() {
+        return reconciler.whenCaughtUp();
+    }
+
+    /**
+     * Returns the scan of {@code splits}. If a copy is missing or damaged, its tasks throw DATA_UNAVAILABLE or
+     * DATA_CORRUPT after the coordinators have learned that this worker no longer holds the file.
+     */
+    public ScanFactory createScanFactory(PlanNode.Scan scan, List<Split> splits, FragmentContext fragment) {
+        return new ScanFactory(
+                scan, splits.size(), index -> resolveSplit(splits.get(index)), fragment, cache, scanMetrics);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        cache.close();
+    }
+
+    private ScanSplit resolveSplit(Split split) {
+        return new ScanSplit(split.id(), reconciler.getFiles().getFile(split.fileId()), split.indexInFile());
+    }
+
+    private void registerHandlers(Transport transport, StorageDirectory directory) {
+        FileTransfer.registerHandler(transport, directory, executor);
+        transport.registerHandler(StorageMessages.RECONCILE, (_, _, _) -> reconciler.requestRound());
+        BlockingHandlers handlers = new BlockingHandlers(transport, executor);
+        handlers.register(StorageMessages.COPY_FILE, (_, copy) -> {
+            reconciler.beginChange();
+            reconciler.copyFile(copy);
+            return Empty.INSTANCE;
+        });
+        handlers.register(StorageMessages.PULL_CATALOG, (coordinator, _) -> {
+            reconciler.pullCatalog(coordinator);
+            return Empty.INSTANCE;
+        });
+        handlers.register(StorageMessages.IMPORT_DIRECTORY, (_, request) -> importDirectory(request));
+    }
+
+    private Manifest importDirectory(DirectoryImport request) throws IOException {
+        SourceTable table = SourceTable.open(request.tableName(), Path.of(request.directory()));
+        reconciler.beginChange();
+        for (SourceFile file : table.getFiles()) {
+            reconciler.getFiles().writeCopy(file.getIndex(), file::writeContent);
+        }
+        return table.createManifest();
+    }
+}

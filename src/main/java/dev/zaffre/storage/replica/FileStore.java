@@ -1,0 +1,149 @@
+package dev.zaffre.storage.replica;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.DataFile;
+import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.manifest.MetadataCodec;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Payloads;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The copies that a worker holds. A damaged copy is withdrawn but stays on disk until it is replaced, because it may be
+ * the last one. Thread-safe.
+ */
+public final class FileStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FileStore.class);
+
+    private final StorageDirectory directory;
+    private final Runnable withdrawalListener;
+    private final Map<Long, LocalFile> heldFiles = new ConcurrentHashMap<>();
+    private final Map<Long, String> damagedFileNames = new ConcurrentHashMap<>();
+
+    /** {@code withdrawalListener} runs on the thread that found a damaged copy, and may block it. */
+    FileStore(StorageDirectory directory, Runnable withdrawalListener) throws IOException {
+        this.directory = directory;
+        this.withdrawalListener = withdrawalListener;
+        for (long fileId : directory.listFileIds()) {
+            FileIndex index = directory.readIndex(fileId);
+            if (index != null
+                    && getPath(fileId).toFile().length() == index.file().size()) {
+                addFile(index);
+            } else {
+                damagedFileNames.put(
+                        fileId,
+                        index != null ? index.file().name() : getPath(fileId).toString());
+            }
+        }
+    }
+
+    /** Throws DATA_UNAVAILABLE if the worker holds no intact copy. */
+    public LocalFile getFile(long fileId) {
+        LocalFile file = heldFiles.get(fileId);
+        if (file == null) {
+            String name = damagedFileNames.getOrDefault(fileId, StorageDirectory.getDataName(fileId));
+            throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "The worker has no intact copy of file " + name);
+        }
+        return file;
+    }
+
+    /** Stores a copy durably, and holds it. */
+    public void writeCopy(FileIndex index, StorageDirectory.ContentWriter content) throws IOException {
+        directory.writeCopy(index, content);
+        addFile(index);
+    }
+
+    Set<Long> listHeldFileIds() {
+        return Set.copyOf(heldFiles.keySet());
+    }
+
+    Set<Long> listDamagedFileIds() {
+        return Set.copyOf(damagedFileNames.keySet());
+    }
+
+    /** Verifies every copy, until the thread is interrupted. */
+    void verifyAll() {
+        for (LocalFile file : heldFiles.values()) {
+            try {
+                file.verify();
+            } catch (IOException e) {
+                if (Thread.currentThread().isInterrupted()) {
+                    return;
+                }
+                withdrawFile(file, e);
+            }
+        }
+    }
+
+    /** Holds the copy on disk if it is intact, as after a transient read error. Returns whether it is. */
+    boolean restoreFromDisk(long fileId) {
+        FileIndex index = directory.readIndex(fileId);
+        if (index == null) {
+            return false;
+        }
+        try {
+            createFile(index).verify();
+        } catch (IOException e) {
+            return false;
+        }
+        addFile(index);
+        return true;
+    }
+
+    /** Copies a file from another node. Blocks. */
+    void download(long fileId, Connection source) throws IOException {
+        byte[] indexBytes = FileTransfer.downloadBytes(source, StorageDirectory.getIndexName(fileId));
+        FileIndex index = MetadataCodec.decode(indexBytes, FileIndex.class);
+        DataFile file = index.file();
+        if (file.id() != fileId) {
+            throw new IOException("the index is that of another file, " + file.name());
+        }
+        writeCopy(index, channel -> {
+            FileTransfer.download(source, StorageDirectory.getDataName(fileId), (offset, bytes) -> {
+                bytes.writerIndex(bytes.readerIndex() + Math.clamp(file.size() - offset, 0, bytes.readableBytes()));
+                file.verifyBlocks(offset, Payloads.asSegment(bytes));
+                StorageDirectory.writeFully(channel, bytes.nioBuffer());
+            });
+            if (channel.size() != file.size()) {
+                throw new IOException("received " + channel.size() + " of the " + file.size() + " bytes");
+            }
+        });
+        LOGGER.info("Copied {} from {}", file.name(), source);
+    }
+
+    void deleteFile(long fileId) throws IOException {
+        heldFiles.remove(fileId);
+        damagedFileNames.remove(fileId);
+        directory.deleteCopy(fileId);
+    }
+
+    private void addFile(FileIndex index) {
+        heldFiles.put(index.file().id(), createFile(index));
+        damagedFileNames.remove(index.file().id());
+    }
+
+    private LocalFile createFile(FileIndex index) {
+        return new LocalFile(index, getPath(index.file().id()), this::withdrawFile);
+    }
+
+    private Path getPath(long fileId) {
+        return directory.resolve(StorageDirectory.getDataName(fileId));
+    }
+
+    private void withdrawFile(LocalFile copy, IOException cause) {
+        DataFile file = copy.getFile();
+        if (heldFiles.remove(file.id(), copy)) {
+            damagedFileNames.put(file.id(), file.name());
+            LOGGER.warn("Withdrawing the copy of {}: {}", file.name(), cause.toString());
+        }
+        withdrawalListener.run();
+    }
+}

@@ -1,0 +1,108 @@
+package dev.zaffre.storage.replica;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.storage.replica.StorageMessages.Report;
+import dev.zaffre.transport.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the connected workers have reported to one coordinator. Thread-safe. */
+public final class Holdings {
+    /** A worker, with its last report. */
+    public record Worker(String id, Connection connection, Report report) {}
+
+    private final long startNanos = System.nanoTime();
+    /** Written under the lock. Each list is immutable and sorted. */
+    private final Map<Long, List<String>> holdersByFileId = new ConcurrentHashMap<>();
+
+    @GuardedBy("this")
+    private final Map<String, Worker> workers = new TreeMap<>();
+
+    @GuardedBy("this")
+    private final Map<String, Long> removalNanosByWorkerId = new HashMap<>();
+
+    /** Returns the sorted ids of the workers that hold a file. */
+    public List<String> getHolders(long fileId) {
+        return holdersByFileId.getOrDefault(fileId, List.of());
+    }
+
+    /** Returns the addresses of the workers that hold a file. */
+    public synchronized List<NodeAddress> listSources(long fileId) {
+        List<NodeAddress> addresses = new ArrayList<>();
+        for (String workerId : getHolders(fileId)) {
+            addresses.add(Objects.requireNonNull(workers.get(workerId)).report().address());
+        }
+        return addresses;
+    }
+
+    /** Returns the workers in the order of their ids. */
+    public synchronized List<Worker> listWorkers() {
+        return List.copyOf(workers.values());
+    }
+
+    /** Replaces the worker's last report. Its holdings end when {@code connection} closes. */
+    public void addReport(Connection connection, Report report) {
+        Worker worker = new Worker(connection.getPeer().nodeId(), connection, report);
+        Worker previous = putWorker(worker);
+        if (previous == null || !previous.connection().equals(connection)) {
+            connection.addCloseListener(() -> removeConnection(worker.id(), connection));
+        }
+    }
+
+    /** Forgets a worker until its next report, and returns it. */
+    public synchronized @Nullable Worker removeWorker(String workerId) {
+        Worker worker = workers.remove(workerId);
+        if (worker != null) {
+            updateHolders(workerId, worker.report().heldFileIds(), Set.of());
+            removalNanosByWorkerId.put(workerId, System.nanoTime());
+        }
+        return worker;
+    }
+
+    /** Returns whether the worker has been absent for longer than {@code delay}. */
+    synchronized boolean isLost(String workerId, Duration delay) {
+        return !workers.containsKey(workerId)
+                && System.nanoTime() - removalNanosByWorkerId.getOrDefault(workerId, startNanos) > delay.toNanos();
+    }
+
+    private synchronized @Nullable Worker putWorker(Worker worker) {
+        Worker previous = workers.put(worker.id(), worker);
+        Set<Long> previousFileIds =
+                previous == null ? Set.of() : previous.report().heldFileIds();
+        updateHolders(worker.id(), previousFileIds, worker.report().heldFileIds());
+        return previous;
+    }
+
+    private synchronized void removeConnection(String workerId, Connection connection) {
+        Worker worker = workers.get(workerId);
+        if (worker != null && worker.connection().equals(connection)) {
+            removeWorker(workerId);
+        }
+    }
+
+    @GuardedBy("this")
+    private void updateHolders(String workerId, Set<Long> previousFileIds, Set<Long> fileIds) {
+        previousFileIds.stream().filter(id -> !fileIds.contains(id)).forEach(id -> setHolder(id, workerId, false));
+        fileIds.stream().filter(id -> !previousFileIds.contains(id)).forEach(id -> setHolder(id, workerId, true));
+    }
+
+    private void setHolder(long fileId, String workerId, boolean isHolder) {
+        List<String> holders = new ArrayList<>(getHolders(fileId));
+        holders.remove(workerId);
+        if (isHolder) {
+            holders.add(workerId);
+        }
+        holdersByFileId.compute(
+                fileId,
+                (_, _) -> holders.isEmpty() ? null : holders.stream().sorted().toList());
+    }
+}

@@ -1,0 +1,95 @@
+package dev.zaffre.storage.replica;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.storage.manifest.DataFile;
+import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.parquet.ChunkDecoder;
+import dev.zaffre.storage.parquet.ChunkLocation;
+import dev.zaffre.storage.parquet.ChunkLocation.ByteRange;
+import dev.zaffre.storage.parquet.ParquetLayout;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.function.BiConsumer;
+
+/** A worker's copy of a data file. Every read verifies the block checksums. Thread-safe. */
+public final class LocalFile {
+    private static final int VERIFICATION_BUFFER_SIZE = 4 * DataFile.BLOCK_SIZE;
+
+    private final FileIndex index;
+    private final Path path;
+    private final BiConsumer<LocalFile, IOException> failureListener;
+
+    LocalFile(FileIndex index, Path path, BiConsumer<LocalFile, IOException> failureListener) {
+        this.index = index;
+        this.path = path;
+        this.failureListener = failureListener;
+    }
+
+    public DataFile getFile() {
+        return index.file();
+    }
+
+    public ParquetLayout getLayout() {
+        return index.layout();
+    }
+
+    /** Reads a chunk into {@code memory}. A copy that is missing or damaged is withdrawn before this throws. */
+    public ChunkDecoder.Pages readPages(ChunkLocation location, MemoryContext memory) {
+        ByteRange dictionary = location.dictionaryPage();
+        ByteRange data = location.dataPages();
+        try (FileChannel channel = FileChannel.open(path)) {
+            if (dictionary.length() > 0 && dictionary.offset() + dictionary.length() != data.offset()) {
+                return new ChunkDecoder.Pages(readRange(channel, dictionary, memory), readRange(channel, data, memory));
+            }
+            ByteRange both = new ByteRange(data.offset() - dictionary.length(), dictionary.length() + data.length());
+            MemorySegment bytes = readRange(channel, both, memory);
+            return new ChunkDecoder.Pages(bytes.asSlice(0, dictionary.length()), bytes.asSlice(dictionary.length()));
+        } catch (IOException e) {
+            failureListener.accept(this, e);
+            throw e instanceof NoSuchFileException
+                    ? new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "the copy " + path + " is missing", e)
+                    : new ZaffreException(ErrorCode.DATA_CORRUPT, "in the copy " + path + ", " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads and verifies the whole copy. */
+    void verify() throws IOException {
+        try (FileChannel channel = FileChannel.open(path);
+                Arena arena = Arena.ofConfined()) {
+            MemorySegment buffer = arena.allocate(VERIFICATION_BUFFER_SIZE);
+            long size = getFile().size();
+            for (long offset = 0; offset < size; offset += buffer.byteSize()) {
+                readBlocks(channel, offset, buffer.asSlice(0, Math.min(buffer.byteSize(), size - offset)));
+            }
+        }
+    }
+
+    static void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
+        while (target.hasRemaining()) {
+            if (channel.read(target, offset + target.position()) < 0) {
+                throw new IOException("the file ends at offset " + channel.size());
+            }
+        }
+    }
+
+    private MemorySegment readRange(FileChannel channel, ByteRange range, MemoryContext memory) throws IOException {
+        long start = range.offset() / DataFile.BLOCK_SIZE * DataFile.BLOCK_SIZE;
+        long end = Math.ceilDiv(range.offset() + range.length(), DataFile.BLOCK_SIZE) * DataFile.BLOCK_SIZE;
+        MemorySegment blocks =
+                memory.allocate(Math.min(end, getFile().size()) - start).asSegment();
+        readBlocks(channel, start, blocks);
+        return blocks.asSlice(range.offset() - start, range.length());
+    }
+
+    private void readBlocks(FileChannel channel, long offset, MemorySegment blocks) throws IOException {
+        readFully(channel, offset, blocks.asByteBuffer());
+        getFile().verifyBlocks(offset, blocks);
+    }
+}

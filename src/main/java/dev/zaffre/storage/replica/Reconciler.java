@@ -1,0 +1,217 @@
+package dev.zaffre.storage.replica;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.replica.StorageMessages.FileCopy;
+import dev.zaffre.storage.replica.StorageMessages.Instructions;
+import dev.zaffre.storage.replica.StorageMessages.Report;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a worker's disk in line with its coordinators, in rounds: report, then pull a newer catalog, copy the missing
+ * files and delete the unneeded ones. A round depends on no earlier one, so a failed round is simply repeated.
+ */
+public final class Reconciler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
+    private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration CATCH_UP_ROUND_INTERVAL = Duration.ofMillis(500);
+
+    private final Transport transport;
+    private final CatalogStore catalog;
+    private final FileStore files;
+    private final Reporter reporter = new Reporter(this::createReport);
+    private final Semaphore roundRequests = new Semaphore(0);
+    private final CompletableFuture<Boolean> verified = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> sourceWaitExpired = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+    private final Duration recoveryTimeout;
+
+    /** Instructions from before a table change must not delete the files that the change stores. */
+    @GuardedBy("this")
+    private long changeCount;
+
+    /** {@code recoveryTimeout} is how long the catch-up waits for a source of a missing file. */
+    public Reconciler(Transport transport, StorageDirectory directory, Duration recoveryTimeout) throws IOException {
+        this.transport = transport;
+        this.recoveryTimeout = recoveryTimeout;
+        directory.deleteTemporaryFiles();
+        catalog = new CatalogStore(directory);
+        files = new FileStore(directory, () -> {
+            reporter.reportToAll();
+            requestRound();
+        });
+    }
+
+    /** Starts the verification of every copy and the rounds. Interrupting the executor's threads stops them. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The stages cannot fail.
+    public void start(Executor executor, Duration verificationTimeout) {
+        verified.completeOnTimeout(false, verificationTimeout.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRun(this::requestRound);
+        executor.execute(() -> {
+            files.verifyAll();
+            verified.complete(true);
+        });
+        executor.execute(this::runRounds);
+    }
+
+    public FileStore getFiles() {
+        return files;
+    }
+
+    public CompletableFuture<?> whenCaughtUp() {
+        return caughtUp.copy();
+    }
+
+    public CompletableFuture<?> addCoordinator(Connection coordinator) {
+        return reporter.addCoordinator(coordinator).thenRun(this::requestRound);
+    }
+
+    public void requestRound() {
+        roundRequests.release();
+    }
+
+    /** Tells the reconciler that a table change is about to store files. */
+    public synchronized void beginChange() {
+        changeCount++;
+    }
+
+    /** Blocks until the file is stored durably, and the coordinators that respond know it. */
+    public void copyFile(FileCopy copy) throws IOException {
+        if (!files.restoreFromDisk(copy.fileId())) {
+            downloadFile(copy);
+        }
+        reporter.reportToAll();
+    }
+
+    /** Blocks until the catalog of {@code coordinator} is stored durably, and the coordinators that respond use it. */
+    public void pullCatalog(Connection coordinator) throws IOException {
+        catalog.pull(coordinator, Long.MAX_VALUE);
+        reporter.reportToAll();
+        requestRound();
+    }
+
+    private Report createReport() {
+        return new Report(
+                transport.getAddress(),
+                catalog.getState().generation(),
+                files.listHeldFileIds(),
+                files.listDamagedFileIds());
+    }
+
+    private void runRounds() {
+        try {
+            while (true) {
+                Duration interval = caughtUp.isDone() ? ROUND_INTERVAL : CATCH_UP_ROUND_INTERVAL;
+                var _ = roundRequests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
+                roundRequests.drainPermits();
+                try {
+                    runRound();
+                } catch (IOException | RuntimeException e) {
+                    LOGGER.warn("Cannot reconcile the table files: {}", e.toString());
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // completeOnTimeout returns its receiver.
+    private void runRound() throws IOException {
+        boolean wasVerified = verified.isDone();
+        long changeCountBefore = getChangeCount();
+        long generation = catalog.getState().generation();
+        Map<Connection, @Nullable Instructions> responses = reporter.reportToAll();
+        List<Instructions> applicable = new ArrayList<>();
+        for (Connection coordinator : responses.keySet()) {
+            Instructions instructions = responses.get(coordinator);
+            if (instructions != null && instructions.generation() > generation) {
+                catalog.pull(coordinator, instructions.generation());
+                requestRound();
+                return;
+            }
+            if (instructions != null && instructions.generation() == generation) {
+                applicable.add(instructions);
+            }
+        }
+        if (applicable.size() == responses.size()) {
+            deleteUnneededFiles(applicable, changeCountBefore);
+        }
+        boolean isComplete = copyMissingFiles(applicable);
+        if (wasVerified && !caughtUp.isDone() && applicable.stream().anyMatch(Instructions::isReady)) {
+            if (isComplete || sourceWaitExpired.isDone()) {
+                caughtUp.complete(isComplete);
+            } else {
+                sourceWaitExpired.completeOnTimeout(true, recoveryTimeout.toNanos(), TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    /** Returns whether no file is missing any more. */
+    private boolean copyMissingFiles(List<Instructions> instructions) {
+        Map<Long, FileCopy> copies = new LinkedHashMap<>();
+        instructions.stream()
+                .flatMap(instruction -> instruction.missingFiles().stream())
+                .forEach(copy -> copies.merge(
+                        copy.fileId(), copy, (first, _) -> first.sources().isEmpty() ? copy : first));
+        boolean isComplete = true;
+        for (FileCopy copy : copies.values()) {
+            try {
+                copyFile(copy);
+            } catch (IOException e) {
+                isComplete = false;
+                if (!copy.sources().isEmpty()) {
+                    LOGGER.warn("Cannot restore a file: {}", e.getMessage());
+                }
+            }
+        }
+        return isComplete;
+    }
+
+    private void downloadFile(FileCopy copy) throws IOException {
+        List<String> failures = new ArrayList<>();
+        for (NodeAddress source : copy.sources()) {
+            try {
+                files.download(copy.fileId(), transport.connect(source));
+                return;
+            } catch (IOException e) {
+                failures.add(source + ": " + Objects.toString(e.getMessage(), e.toString()));
+            }
+        }
+        throw new IOException("no source of " + StorageDirectory.getDataName(copy.fileId()) + " worked " + failures);
+    }
+
+    private synchronized long getChangeCount() {
+        return changeCount;
+    }
+
+    private synchronized void deleteUnneededFiles(List<Instructions> instructions, long changeCountBefore)
+            throws IOException {
+        if (changeCount != changeCountBefore || instructions.stream().noneMatch(Instructions::isWriter)) {
+            return;
+        }
+        Set<Long> fileIds = new HashSet<>(instructions.getFirst().unneededFileIds());
+        instructions.forEach(instruction -> fileIds.retainAll(instruction.unneededFileIds()));
+        for (long fileId : fileIds) {
+            files.deleteFile(fileId);
+            requestRound();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.zaffre.storage.replica;
+
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.MessageType;
+import dev.zaffre.transport.RequestType;
+import java.util.List;
+import java.util.Set;
+
+/** The messages between the storage of coordinators and of workers. */
+public final class StorageMessages {
+    /** From a worker: what it holds. The response says what it should copy and delete. */
+    public static final RequestType<Report, Instructions> REPORT =
+            new RequestType<>("storage.report", Report.class, Instructions.class);
+    /** To a worker: report again soon. */
+    public static final MessageType<Empty> RECONCILE = new MessageType<>("storage.reconcile", Empty.class);
+    /** To a worker: store this file durably, and report it. */
+    public static final RequestType<FileCopy, Empty> COPY_FILE =
+            new RequestType<>("storage.copy_file", FileCopy.class, Empty.class);
+    /** To a worker: store the files of a directory on its own machine. The response lists them. */
+    public static final RequestType<DirectoryImport, Manifest> IMPORT_DIRECTORY =
+            new RequestType<>("storage.import_directory", DirectoryImport.class, Manifest.class);
+    /** To a worker: store the sender's catalog durably, and report it to every coordinator. */
+    public static final RequestType<Empty, Empty> PULL_CATALOG =
+            new RequestType<>("storage.pull_catalog", Empty.class, Empty.class);
+
+    private StorageMessages() {}
+
+    /**
+     * The state of a worker.
+     *
+     * @param damagedFileIds files that occupy its disk but that it does not serve
+     */
+    public record Report(NodeAddress address, long generation, Set<Long> heldFileIds, Set<Long> damagedFileIds) {}
+
+    /**
+     * One coordinator's view, which applies only to a worker with the same {@code generation}.
+     *
+     * @param isReady whether the coordinator has finished recovering its catalog
+     * @param unneededFileIds a worker deletes a file when the writer and every other connected coordinator list it
+     */
+    public record Instructions(
+            long generation,
+            boolean isReady,
+            boolean isWriter,
+            List<FileCopy> missingFiles,
+            Set<Long> unneededFileIds) {}
+
+    /** A file, and the nodes that have it. */
+    public record FileCopy(long fileId, List<NodeAddress> sources) {}
+
+    /** The files below {@code directory}, as a part of a table. */
+    public record DirectoryImport(String tableName, String directory) {}
+}
