@@ -13,7 +13,6 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,6 @@ final class BindContext {
     final UniqueKeys uniqueKeys;
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
-    /** For the two columns of a USING pair, the one that is never NULL unless the other is. */
-    final Map<Set<Expression>, Expression> mergedColumns = new HashMap<>();
 
     private @Nullable LocalDateTime startTime;
 

@@ -23,8 +23,6 @@ import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.Position;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,7 +31,6 @@ import org.apache.calcite.rex.RexDynamicParam;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.sql.SqlKind;
 import org.jspecify.annotations.Nullable;
 
 /** Types the expressions of one Calcite node. Subqueries become joins on top of the node's inputs. */
@@ -58,7 +55,7 @@ final class ExpressionBinder {
 
     /** Returns the operands of the ANDs at the top of {@code condition}. */
     static List<RexNode> splitCondition(RexNode condition) {
-        return hasName(condition, "condition") || hasName(condition, "and") || condition.isA(SqlKind.AND)
+        return hasName(condition, Operation.CONDITION) || hasName(condition, "and")
                 ? getOperands(condition).stream()
                         .flatMap(operand -> splitCondition(operand).stream())
                         .toList()
@@ -102,7 +99,7 @@ final class ExpressionBinder {
                 yield BindContext.locateErrors(subquery.position(), () -> subqueries.bindScalar(query));
             }
             case Operation.Named named -> BindContext.locateErrors(named.position(), prepare(named.name(), call));
-            case null -> bindUsingOperator(call);
+            case null -> throw new IllegalStateException("Calcite has added the call " + call);
         };
     }
 
@@ -134,7 +131,7 @@ final class ExpressionBinder {
         }
         List<Expression> values = bindAll(operands);
         return () -> switch (name) {
-            case "condition" -> Operators.toBoolean(values.getFirst());
+            case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
             case "now", "current_timestamp", "localtimestamp" -> context.readClock();
             case "current_date" -> cast(context.readClock(), Type.DATE);
             case "row" -> throw unsupported("Row values are supported only in comparisons and IN");
@@ -216,18 +213,6 @@ final class ExpressionBinder {
         Interval last = bindInterval(operands.getLast());
         Interval term = hasName(node, "-") ? last.negate() : last;
         return operands.size() == 1 ? term : bindInterval(operands.getFirst()).add(term);
-    }
-
-    /** Binds an operator that Calcite has added for USING or NATURAL. */
-    private Expression bindUsingOperator(RexCall call) {
-        List<Expression> operands = bindAll(call.getOperands());
-        if (call.isA(SqlKind.COALESCE)) {
-            Expression merged = context.mergedColumns.get(Set.copyOf(operands));
-            if (merged != null) {
-                return cast(merged, Coercions.findCommonType(operands));
-            }
-        }
-        return Operators.bind(call.getOperator().getName().toLowerCase(Locale.ROOT), operands);
     }
 
     private BoundRelation bindSubquery(RexNode node) {

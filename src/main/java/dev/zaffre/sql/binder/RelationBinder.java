@@ -12,6 +12,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Join;
@@ -28,7 +29,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
@@ -43,7 +43,6 @@ import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rel.logical.LogicalTableScan;
 import org.apache.calcite.rel.logical.LogicalUnion;
 import org.apache.calcite.rel.logical.LogicalValues;
-import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
@@ -146,7 +145,7 @@ public final class RelationBinder {
         BoundRelation left = bindNode(join.getLeft()).removeOrder();
         BoundRelation right = bindNode(join.getRight()).removeOrder();
         List<ColumnReference> fields = concatenate(left.fields(), right.fields());
-        recordMergedColumns(join, fields);
+
         if (join.getJoinType() == JoinRelType.INNER) {
             Relation product = new Join(JoinKind.INNER, left.relation(), right.relation(), List.of());
             return bindCondition(new BoundRelation(product, fields), join.getCondition());
@@ -161,19 +160,6 @@ public final class RelationBinder {
         return new BoundRelation(new Join(kind, binder.getInput(0), binder.getInput(1), conditions), fields);
     }
 
-    /** Records which side of each USING pair equals their COALESCE, so that filters on it can move to that side. */
-    private void recordMergedColumns(LogicalJoin join, List<ColumnReference> fields) {
-        for (RexNode conjunct : ExpressionBinder.splitCondition(join.getCondition())) {
-            if (join.getJoinType() != JoinRelType.FULL && conjunct.isA(SqlKind.EQUALS)) {
-                ExpressionBinder binder = new ExpressionBinder(context, fields, List.of());
-                List<Expression> pair = ((RexCall) conjunct)
-                        .getOperands().stream().map(binder::bind).toList();
-                context.mergedColumns.put(
-                        Set.copyOf(pair), join.getJoinType() == JoinRelType.RIGHT ? pair.getLast() : pair.getFirst());
-            }
-        }
-    }
-
     private BoundRelation bindSort(LogicalSort sort) {
         BoundRelation input = bindNode(sort.getInput());
         List<OrderKey> order = sort.getCollation().getFieldCollations().stream()
@@ -182,9 +168,16 @@ public final class RelationBinder {
                         key.getDirection().isDescending(),
                         key.nullDirection == RelFieldCollation.NullDirection.FIRST))
                 .toList();
-        Relation rows = (order.isEmpty() ? input : input.removeOrder()).relation();
+        if (order.isEmpty() && Decomposition.of(input.relation()).base() instanceof Sort inner && !inner.dropsRows()) {
+            // A LIMIT on an ordered derived table is a top-N.
+            order = inner.order();
+        }
         return new BoundRelation(
-                new Sort(rows, order, getRowCount(sort.offset, 0), getRowCount(sort.fetch, Relation.UNLIMITED)),
+                new Sort(
+                        input.removeOrder().relation(),
+                        order,
+                        getRowCount(sort.offset, 0),
+                        getRowCount(sort.fetch, Relation.UNLIMITED)),
                 input.fields());
     }
 

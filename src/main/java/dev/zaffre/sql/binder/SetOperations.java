@@ -9,8 +9,10 @@ import static dev.zaffre.sql.logical.Scalars.not;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
@@ -32,9 +34,9 @@ record SetOperations(BindContext context) {
     BoundRelation unionAll(List<BoundRelation> inputs) {
         List<ColumnReference> outputs = IntStream.range(
                         0, inputs.getFirst().fields().size())
-                .mapToObj(index -> context.columns.create(Coercions.findCommonType(inputs.stream()
+                .mapToObj(index -> createOutput(inputs.stream()
                         .map(input -> exposeUntyped(input.fields().get(index)))
-                        .toList())))
+                        .toList()))
                 .toList();
         List<Relation> branches = new ArrayList<>();
         List<List<ColumnReference>> branchColumns = new ArrayList<>();
@@ -90,6 +92,11 @@ record SetOperations(BindContext context) {
         ColumnReference tag = context.columns.create(isRight);
         return new BoundRelation(
                 new Extend(input.relation(), Map.of(tag, isRight)), concatenate(input.fields(), List.of(tag)));
+    }
+
+    private ColumnReference createOutput(List<Expression> sources) {
+        // The values are distributed as those of a COALESCE: they come from any of the sources.
+        return context.columns.create(new Call(ScalarFunction.COALESCE, sources, Coercions.findCommonType(sources)));
     }
 
     private Expression exposeUntyped(ColumnReference field) {

@@ -83,7 +83,7 @@ public final class Comparisons {
         }
         if (Types.isExact(left.type()) && !left.type().equals(literal.type())) {
             Literal converted = convertExactly(literal, left.type());
-            return converted == null ? comparison : new Call(operator, List.of(left, converted), Type.BOOLEAN);
+            return converted == null ? comparison : test(operator, left, converted);
         }
         Expression unwrapped = left instanceof Call call ? unwrapTimeFunction(operator, call, literal) : null;
         return unwrapped == null ? comparison : unwrapped;

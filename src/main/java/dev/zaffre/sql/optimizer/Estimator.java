@@ -1,5 +1,7 @@
 package dev.zaffre.sql.optimizer;
 
+import static dev.zaffre.sql.logical.Scalars.isCall;
+
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Catalog;
@@ -7,6 +9,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Comparisons;
@@ -52,6 +55,7 @@ public final class Estimator {
     private final ColumnRegistry columns;
     private final long sharedRowLimit;
     private final IdentityHashMap<Relation, Double> rowCounts = new IdentityHashMap<>();
+    private final Map<ColumnReference, Double> distinctCounts = new HashMap<>();
 
     public Estimator(Catalog catalog, ColumnRegistry columns, long sharedRowLimit) {
         this.catalog = catalog;
@@ -174,7 +178,11 @@ public final class Estimator {
         ColumnRegistry.Origin origin = columns.findOrigin(column);
         if (origin == null) {
             Expression definition = columns.findDefinition(column);
-            return definition == null ? UNKNOWN_DISTINCT_COUNT : estimateDistinctCount(definition);
+            if (!distinctCounts.containsKey(column)) {
+                distinctCounts.put(
+                        column, definition == null ? UNKNOWN_DISTINCT_COUNT : estimateDistinctCount(definition));
+            }
+            return distinctCounts.get(column);
         }
         long distinctCount = origin.column().distinctCount();
         return (double)
@@ -191,6 +199,8 @@ public final class Estimator {
                         .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
                         .mapToDouble(index -> estimateDistinctCount(arguments.get(index)))
                         .sum();
+            case COALESCE ->
+                arguments.stream().mapToDouble(this::estimateDistinctCount).sum();
             case MODULO ->
                 arguments.getLast() instanceof Literal divisor && call.type().isInteger()
                         ? Math.abs(toNumber(divisor))
@@ -201,7 +211,8 @@ public final class Estimator {
             case CAST -> call.type().equals(Type.DATE) ? countDays(arguments.getFirst()) : product;
             default -> product;
         };
-        return Math.clamp(Math.min(product, bound), 1, UNKNOWN_DISTINCT_COUNT);
+        return Math.clamp(
+                isCall(call, ScalarFunction.COALESCE) ? bound : Math.min(product, bound), 1, UNKNOWN_DISTINCT_COUNT);
     }
 
     private double countDays(Expression time) {

@@ -37,6 +37,8 @@ final class JoinOrderer {
     private static final double LOOKUP_PENALTY = 1e3;
 
     private static final double CROSS_JOIN_PENALTY = 1e9;
+    /** How much larger the right side of an outer join must be to probe, which evaluates it twice. */
+    private static final double MIN_SWAP_RATIO = 2;
 
     private final ColumnRegistry columns;
     private final Estimator estimator;
@@ -65,10 +67,10 @@ final class JoinOrderer {
         };
     }
 
-    /** Returns whether the right side of an outer join should probe. It is then evaluated twice. */
+    /** Returns whether the right side of an outer join should probe. */
     private boolean shouldSwap(Join join) {
         return Relations.isRepeatable(join.right())
-                && (prefersProbe(join.right(), join.left(), join.conditions())
+                && (measure(join.right()) > MIN_SWAP_RATIO * measure(join.left())
                         || (join.kind() == JoinKind.FULL && !Relations.isRepeatable(join.left())));
     }
 

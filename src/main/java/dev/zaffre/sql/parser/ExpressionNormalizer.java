@@ -42,7 +42,7 @@ final class ExpressionNormalizer {
 
     /** Normalizes an expression in a position where Calcite requires a BOOLEAN. */
     SqlNode normalizeCondition(SqlNode node) {
-        return createCall(OpaqueFunction.CONDITION, node, List.of(normalize(node)));
+        return createCall(Operation.CONDITION, node, List.of(normalize(node)));
     }
 
     SqlNode normalize(SqlNode node) {
@@ -198,7 +198,6 @@ final class ExpressionNormalizer {
     }
 
     private SqlNode createCall(String name, SqlNode original, List<SqlNode> operands) {
-        return new OpaqueFunction(name, new Operation.Named(name, source.getPosition(original)))
-                .createCall(original.getParserPosition(), operands);
+        return OpaqueFunction.createCall(name, source, original, operands);
     }
 }

@@ -2,7 +2,11 @@ package dev.zaffre.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -48,8 +52,19 @@ final class NameValidator extends SqlValidatorImpl {
             .withCallRewrite(false)
             .withTypeCoercionEnabled(false);
 
-    NameValidator(CalciteCatalogReader catalogReader) {
+    private final RewrittenSql source;
+    private final ColumnNames columnNames;
+
+    NameValidator(CalciteCatalogReader catalogReader, RewrittenSql source, ColumnNames columnNames) {
         super(SqlStdOperatorTable.instance(), catalogReader, catalogReader.getTypeFactory(), CONFIG);
+        this.source = source;
+        this.columnNames = columnNames;
+    }
+
+    @Override
+    protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
+        MergedColumns.rewrite(select, this, source, columnNames);
+        super.validateSelect(select, targetRowType);
     }
 
     @Override
@@ -74,35 +89,31 @@ final class NameValidator extends SqlValidatorImpl {
     protected void validateOrderList(SqlSelect select) {
         SqlNodeList keys = select.getOrderList();
         if (keys != null) {
-            select.setOrderBy(QueryNormalizer.mapList(keys, key -> resolveOrderKey(key, select)));
+            select.setOrderBy(QueryNormalizer.mapList(
+                    keys, key -> mapInputOrderKey(key, select, input -> resolveNames(input, select))));
         }
         super.validateOrderList(select);
     }
 
-    private SqlNode resolveOrderKey(SqlNode key, SqlSelect select) {
-        return switch (key.getKind()) {
-            case DESCENDING, NULLS_FIRST, NULLS_LAST ->
-                ((SqlCall) key)
-                        .getOperator()
-                        .createCall(key.getParserPosition(), resolveOrderKey(((SqlCall) key).operand(0), select));
-            default ->
-                key instanceof SqlIdentifier name && name.isSimple() && findAliasedItem(name, select) != null
-                        ? key
-                        : resolveNames(key, select);
-        };
+    /** Applies {@code mapper} to the expression of an ORDER BY item, unless that is the name of an output column. */
+    static SqlNode mapInputOrderKey(SqlNode key, SqlSelect select, UnaryOperator<SqlNode> mapper) {
+        if (key instanceof SqlCall direction
+                && key.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
+            return direction
+                    .getOperator()
+                    .createCall(key.getParserPosition(), mapInputOrderKey(direction.operand(0), select, mapper));
+        }
+        return key instanceof SqlIdentifier name && name.isSimple() && findAliasedItem(name, select) != null
+                ? key
+                : mapper.apply(key);
     }
 
-    /** Qualifies the input columns in {@code expression}, and replaces other names with the select items they denote. */
-    private SqlNode resolveNames(SqlNode expression, SqlSelect select) {
-        SelectScope scope = requireNonNull(getRawSelectScope(select));
+    /** Applies {@code mapper} to the unqualified names in {@code expression}, outside of its subqueries. */
+    static SqlNode mapSimpleNames(SqlNode expression, Function<SqlIdentifier, SqlNode> mapper) {
         return requireNonNull(expression.accept(new SqlShuttle() {
             @Override
             public SqlNode visit(SqlIdentifier name) {
-                if (!name.isSimple()) {
-                    return name;
-                }
-                SqlNode item = isInputColumn(name, scope) ? null : findAliasedItem(name, select);
-                return expand(item == null ? name : item, scope);
+                return name.isSimple() ? mapper.apply(name) : name;
             }
 
             @Override
@@ -110,6 +121,15 @@ final class NameValidator extends SqlValidatorImpl {
                 return call.isA(SqlKind.QUERY) ? call : super.visit(call);
             }
         }));
+    }
+
+    /** Qualifies the input columns in {@code expression}, and replaces other names with the select items they denote. */
+    private SqlNode resolveNames(SqlNode expression, SqlSelect select) {
+        SelectScope scope = requireNonNull(getRawSelectScope(select));
+        return mapSimpleNames(expression, name -> {
+            SqlNode item = isInputColumn(name, scope) ? null : findAliasedItem(name, select);
+            return expand(item == null ? name : item, scope);
+        });
     }
 
     private boolean isInputColumn(SqlIdentifier name, SelectScope scope) {

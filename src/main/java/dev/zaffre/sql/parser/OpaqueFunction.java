@@ -1,11 +1,13 @@
 package dev.zaffre.sql.parser;
 
+import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.validate.SqlValidator;
@@ -16,20 +18,26 @@ import org.apache.calcite.sql.validate.SqlValidatorScope;
  * PostgreSQL's. Calcite compares operators by name, ignoring case.
  */
 final class OpaqueFunction extends SqlFunction {
-    static final String CONDITION = "condition";
-    static final String SUBQUERY = "subquery";
+    /** The function around a subquery. Its kind is EXISTS, which keeps Calcite from turning it into a join. */
+    static final String SUBQUERY = "?subquery";
 
     private final Operation operation;
 
     OpaqueFunction(String name, Operation operation) {
         super(
                 name,
-                SqlKind.OTHER_FUNCTION,
+                name.equals(SUBQUERY) ? SqlKind.EXISTS : SqlKind.OTHER_FUNCTION,
                 binding -> createType(binding.getTypeFactory(), name),
                 null,
                 OperandTypes.VARIADIC,
                 SqlFunctionCategory.SYSTEM);
         this.operation = operation;
+    }
+
+    /** Returns a call of the function {@code name} at the position of {@code original}. */
+    static SqlCall createCall(String name, RewrittenSql source, SqlNode original, List<SqlNode> operands) {
+        return new OpaqueFunction(name, new Operation.Named(name, source.getPosition(original)))
+                .createCall(original.getParserPosition(), operands);
     }
 
     /** Returns the type that Calcite sees for every column and every value. */
@@ -45,7 +53,9 @@ final class OpaqueFunction extends SqlFunction {
     }
 
     private static RelDataType createType(RelDataTypeFactory typeFactory, String name) {
-        return name.equals(CONDITION) ? typeFactory.createSqlType(SqlTypeName.BOOLEAN) : createValueType(typeFactory);
+        return name.equals(Operation.CONDITION)
+                ? typeFactory.createSqlType(SqlTypeName.BOOLEAN)
+                : createValueType(typeFactory);
     }
 
     Operation getOperation() {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The meaning of a call in the relational tree, which Calcite treats as opaque. */
 public sealed interface Operation {
+    /** The name of the identity function around a condition, which gives it the type BOOLEAN for Calcite. */
+    String CONDITION = "?condition";
+
     /** A constant. A string or NULL has the type VARCHAR until its context gives it another. */
     record Constant(Literal literal) implements Operation {}
 
@@ -23,7 +26,7 @@ public sealed interface Operation {
      */
     record Subquery(RelRoot query, List<Integer> parameterIndexes, Position position) implements Operation {}
 
-    /** Returns the operation of {@code operator}; absent for the operators that Calcite adds for USING and NATURAL. */
+    /** Returns the operation of {@code operator}; absent for Calcite's own operators. */
     static @Nullable Operation find(SqlOperator operator) {
         return switch (operator) {
             case OpaqueFunction function -> function.getOperation();

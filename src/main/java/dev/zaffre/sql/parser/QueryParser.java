@@ -62,7 +62,7 @@ public final class QueryParser {
         ColumnNames columnNames = new ColumnNames();
         CalciteCatalogReader catalogReader = new CalciteCatalogReader(
                 rootSchema, List.of(), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
-        SqlValidator validator = new NameValidator(catalogReader);
+        SqlValidator validator = new NameValidator(catalogReader, source, columnNames);
         try {
             SqlNode query = validator.validate(new QueryNormalizer(source, columnNames).normalize(parseText(source)));
             return new ParsedQuery(

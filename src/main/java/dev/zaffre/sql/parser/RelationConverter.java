@@ -82,16 +82,10 @@ final class RelationConverter extends SqlToRelConverter {
         if (node instanceof SqlIdentifier column) {
             return outerBlocks.isEmpty() ? null : convertOuterColumn(column, block);
         }
-        if (!(node instanceof SqlCall call) || call.getOperator().isAggregator()) {
+        if (!(node instanceof SqlCall call && call.getOperator() instanceof OpaqueFunction)) {
             return null;
         }
-        if (call.getKind() == SqlKind.AS || call.getKind() == SqlKind.CAST) {
-            // Calcite wraps the columns of USING in these.
-            return block.convertExpression(call.operand(0));
-        }
-        if (call.getOperator().getName().equals(OpaqueFunction.SUBQUERY)
-                && call.operandCount() == 1
-                && Operation.find(call.getOperator()) instanceof Operation.Named named) {
+        if (call.getKind() == SqlKind.EXISTS && Operation.find(call.getOperator()) instanceof Operation.Named named) {
             return convertSubquery(call.operand(0), named.position(), block);
         }
         return rexBuilder.makeCall(

@@ -117,7 +117,8 @@ public final class Fragmenter {
             throw unsupported("The lookup table '" + table.name() + "' cannot be scanned. Inner-join or left-join it on"
                     + " its key '" + table.lookupKey() + "', or compare that key with constants");
         }
-        return RowStream.start(scan.toPlanNode(required), Placement.SOURCE, estimator.estimateRowCount(scan), required);
+        List<ColumnReference> outputs = required.stream().distinct().toList();
+        return RowStream.start(scan.toPlanNode(outputs), Placement.SOURCE, estimator.estimateRowCount(scan), outputs);
     }
 
     private static RowStream planValues(Values values, List<ColumnReference> required) {

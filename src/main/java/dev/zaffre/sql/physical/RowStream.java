@@ -11,6 +11,7 @@ import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -133,7 +134,7 @@ record RowStream(
                 IntStream.range(0, input.getOutputTypes().size()).boxed().toList())) {
             return input;
         }
-        if (onlySelects && input instanceof PlanNode.Scan scan) {
+        if (onlySelects && Set.copyOf(positions).size() == positions.size() && input instanceof PlanNode.Scan scan) {
             return new PlanNode.Scan(
                     scan.tableName(),
                     scan.tableVersion(),

@@ -1,0 +1,170 @@
+package dev.zaffre.sql.parser;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.common.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+
+/**
+ * Rewrites the USING and NATURAL joins of one SELECT as joins with ON, and its references to their merged columns.
+ * Calcite resolves those only in some clauses.
+ */
+final class MergedColumns {
+    /** A column that a star or an unqualified name can denote. */
+    private record FromColumn(String name, SqlNode value, boolean isMerged) {}
+
+    private final SqlValidator validator;
+    private final RewrittenSql source;
+    private final List<FromColumn> columns;
+
+    private MergedColumns(SqlValidator validator, RewrittenSql source, SqlNode from) {
+        this.validator = validator;
+        this.source = source;
+        this.columns = rewriteFrom(from);
+    }
+
+    /** Rewrites {@code select} in place. */
+    static void rewrite(SqlSelect select, SqlValidator validator, RewrittenSql source, ColumnNames columnNames) {
+        SqlNode from = select.getFrom();
+        if (from != null && mergesColumns(from)) {
+            new MergedColumns(validator, source, from).rewriteClauses(select, columnNames);
+        }
+    }
+
+    private static boolean mergesColumns(SqlNode from) {
+        return from instanceof SqlJoin join
+                && (join.isNatural()
+                        || join.getConditionType() == JoinConditionType.USING
+                        || mergesColumns(join.getLeft())
+                        || mergesColumns(join.getRight()));
+    }
+
+    private void rewriteClauses(SqlSelect select, ColumnNames columnNames) {
+        Set<String> aliases = new HashSet<>();
+        select.getSelectList()
+                .forEach(item ->
+                        aliases.add(String.valueOf(SqlValidatorUtil.alias(item)).toLowerCase(Locale.ROOT)));
+        List<SqlNode> items = new ArrayList<>();
+        for (SqlNode item : select.getSelectList()) {
+            if (item instanceof SqlCall aliased) {
+                items.add(SqlValidatorUtil.addAlias(
+                        resolve(aliased.operand(0), columns),
+                        aliased.<SqlIdentifier>operand(1).getSimple()));
+            } else if (((SqlIdentifier) item).names.size() > 1) {
+                items.add(item);
+            } else {
+                columns.forEach(column -> items.add(
+                        SqlValidatorUtil.addAlias(column.value(), columnNames.createAlias(column.name(), aliases))));
+            }
+        }
+        select.setSelectList(new SqlNodeList(items, select.getSelectList().getParserPosition()));
+        if (select.getWhere() != null) {
+            select.setWhere(resolve(select.getWhere(), columns));
+        }
+        if (select.getGroup() != null) {
+            select.setGroupBy(QueryNormalizer.mapList(select.getGroup(), key -> resolve(key, columns)));
+        }
+        if (select.getHaving() != null) {
+            select.setHaving(resolve(select.getHaving(), columns));
+        }
+        if (select.getOrderList() != null) {
+            select.setOrderBy(QueryNormalizer.mapList(
+                    select.getOrderList(),
+                    key -> NameValidator.mapInputOrderKey(key, select, input -> resolve(input, columns))));
+        }
+    }
+
+    /** Returns the columns of an item of FROM, in the order of a star. */
+    private List<FromColumn> rewriteFrom(SqlNode from) {
+        if (!(from instanceof SqlJoin join)) {
+            String table = requireNonNull(SqlValidatorUtil.alias(from));
+            return requireNonNull(validator.getNamespace(from)).getRowType().getFieldNames().stream()
+                    .map(name -> new FromColumn(
+                            name, new SqlIdentifier(List.of(table, name), from.getParserPosition()), false))
+                    .toList();
+        }
+        List<FromColumn> left = new ArrayList<>(rewriteFrom(join.getLeft()));
+        List<FromColumn> right = new ArrayList<>(rewriteFrom(join.getRight()));
+        SqlNode condition = join.getCondition();
+        if (condition instanceof SqlNodeList || join.isNatural()) {
+            List<FromColumn> merged = merge(join, left, right);
+            return Stream.of(merged, left, right).flatMap(List::stream).toList();
+        }
+        left.addAll(right);
+        if (condition != null) {
+            join.setOperand(5, resolve(condition, left));
+        }
+        return left;
+    }
+
+    /** Gives {@code join} an ON condition, and moves the columns that it merges out of {@code left} and {@code right}. */
+    private List<FromColumn> merge(SqlJoin join, List<FromColumn> left, List<FromColumn> right) {
+        List<String> names = join.getCondition() instanceof SqlNodeList using
+                ? using.stream()
+                        .map(name -> ((SqlIdentifier) name).names.getLast())
+                        .toList()
+                : left.stream()
+                        .map(FromColumn::name)
+                        .filter(name -> !find(name, right).isEmpty())
+                        .toList();
+        List<FromColumn> merged = new ArrayList<>();
+        List<SqlNode> equalities = new ArrayList<>();
+        for (String name : names) {
+            List<SqlNode> pair = List.of(take(name, left, join), take(name, right, join));
+            equalities.add(OpaqueFunction.createCall("=", source, join, pair));
+            SqlNode value = switch (join.getJoinType()) {
+                case FULL -> OpaqueFunction.createCall("coalesce", source, join, pair);
+                case RIGHT -> pair.getLast();
+                default -> pair.getFirst();
+            };
+            merged.add(new FromColumn(name, value, true));
+        }
+        SqlNode condition = OpaqueFunction.createCall("and", source, join, equalities);
+        join.setOperand(1, SqlLiteral.createBoolean(false, join.getParserPosition()));
+        join.setOperand(4, JoinConditionType.ON.symbol(join.getParserPosition()));
+        join.setOperand(5, OpaqueFunction.createCall(Operation.CONDITION, source, join, List.of(condition)));
+        return merged;
+    }
+
+    private SqlNode take(String name, List<FromColumn> side, SqlJoin join) {
+        List<FromColumn> matches = find(name, side);
+        if (matches.size() != 1) {
+            throw source.getPosition(join)
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "The join column '" + name + "' must occur exactly once on each side of the join");
+        }
+        side.remove(matches.getFirst());
+        return matches.getFirst().value();
+    }
+
+    private static List<FromColumn> find(String name, List<FromColumn> candidates) {
+        return candidates.stream()
+                .filter(column -> column.name().equalsIgnoreCase(name))
+                .toList();
+    }
+
+    private static SqlNode resolve(SqlNode expression, List<FromColumn> visibleColumns) {
+        return NameValidator.mapSimpleNames(expression, name -> {
+            List<FromColumn> matches = find(name.getSimple(), visibleColumns);
+            return matches.size() == 1 && matches.getFirst().isMerged()
+                    ? matches.getFirst().value()
+                    : name;
+        });
+    }
+}
