@@ -16,6 +16,10 @@ The `host` preset (7.6 GB) took 32 s on 16 threads of a shared machine, and `sma
 Two choices keep the data from flattering the engine: the time of day is random within a date, so that no `ORDER BY` of
 the workload is presorted, and keys use one value in a thousand, so that an array cannot replace a hash table.
 
+A test that generated twice in one JVM passed, yet two runs of the command gave different bytes: the Parquet writer lists
+a column's encodings in an order that changes between processes. The generator now sorts those lists, and the test uses
+two processes.
+
 ## File layout
 
 Files are placed on workers round-robin. With consecutive rows in each file, one day of `host` (274,000 rows) would sit

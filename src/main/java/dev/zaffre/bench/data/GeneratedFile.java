@@ -37,6 +37,7 @@ record GeneratedFile(GeneratedTable table, String name, List<RowRange> ranges, i
                 }
             }
         }
+        FooterNormalizer.sortEncodings(temporaryFile);
         Path file = tableDirectory.resolve(name + ".parquet");
         return Files.size(Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE));
     }

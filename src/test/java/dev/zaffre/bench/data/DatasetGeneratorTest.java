@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.zaffre.bench.DuckDbEngine;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,18 +27,6 @@ class DatasetGeneratorTest {
     static void generateDataset() throws IOException, SQLException {
         new DatasetGenerator(SPEC, Shard.WHOLE).generate(dataDirectory, 4);
         duckDb = new DuckDbEngine(dataDirectory);
-    }
-
-    @Test
-    void filesDoNotDependOnTheThreadCount(@TempDir Path otherDirectory) throws IOException {
-        new DatasetGenerator(SPEC, Shard.WHOLE).generate(otherDirectory, 1);
-
-        try (Stream<Path> files = Files.walk(dataDirectory).filter(Files::isRegularFile)) {
-            assertThat(files)
-                    .hasSizeGreaterThan(4)
-                    .allSatisfy(file -> assertThat(otherDirectory.resolve(dataDirectory.relativize(file)))
-                            .hasSameBinaryContentAs(file));
-        }
     }
 
     @Test
