@@ -22,6 +22,10 @@ public final class StorageSettings {
             "coordinator-0");
     public static final Setting<Duration> RESTORE_DELAY = Setting.ofDuration(
             "storage.restore_delay", "How long a worker is absent before other workers copy its files.", "1m");
+    public static final Setting<Duration> REPORT_INTERVAL = Setting.ofDuration(
+            "storage.report_interval",
+            "How often a worker reports its files, and so retries repairs, when nothing changes.",
+            "5s");
     public static final Setting<Duration> RECOVERY_TIMEOUT = Setting.ofDuration(
             "storage.recovery_timeout",
             "How long a starting coordinator waits for a majority of the workers to report their catalogs, and a"
@@ -33,7 +37,7 @@ public final class StorageSettings {
                     + " background.",
             "10s");
     public static final List<Setting<?>> ALL =
-            List.of(COLUMN_CACHE, WRITER, RESTORE_DELAY, RECOVERY_TIMEOUT, VERIFICATION_TIMEOUT);
+            List.of(COLUMN_CACHE, WRITER, RESTORE_DELAY, REPORT_INTERVAL, RECOVERY_TIMEOUT, VERIFICATION_TIMEOUT);
 
     private StorageSettings() {}
 }

@@ -52,7 +52,10 @@ public final class WorkerStorage implements AutoCloseable {
         cache = new ColumnCache(cachePool, isCacheOn ? cachePool.getLimit() : 0);
         scanMetrics = ScanMetrics.register(metrics);
         registerHandlers(transport, directory);
-        reconciler.start(executor, configuration.get(StorageSettings.VERIFICATION_TIMEOUT));
+        reconciler.start(
+                executor,
+                configuration.get(StorageSettings.REPORT_INTERVAL),
+                configuration.get(StorageSettings.VERIFICATION_TIMEOUT));
     }
 
     /**

@@ -17,13 +17,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that Hive-style {@code column=value} directories add to the files below them. */
 public final class Partitions {
-    private static final Set<String> NULL_SPELLINGS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL");
+    private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
     private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
     private static final Pattern PERCENT_WITHOUT_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
 
@@ -36,7 +35,7 @@ public final class Partitions {
         for (int index = 1; index < components.length - 1; index++) {
             String[] parts = components[index].split("=", 2);
             if (parts.length == 2 && !parts[0].isEmpty()) {
-                values.put(unescape(parts[0]), NULL_SPELLINGS.contains(parts[1]) ? null : unescape(parts[1]));
+                values.put(unescape(parts[0]), parts[1].equals(NULL_VALUE) ? null : unescape(parts[1]));
             }
         }
         return values;

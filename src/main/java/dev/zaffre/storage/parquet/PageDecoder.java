@@ -12,7 +12,6 @@ import dev.zaffre.memory.ByteArena;
 import dev.zaffre.memory.MemoryContext;
 import io.airlift.slice.Slice;
 import io.trino.parquet.reader.flat.FlatDefinitionLevelDecoder;
-import io.trino.parquet.reader.flat.ZeroDefinitionLevelDecoder;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -44,7 +43,9 @@ final class PageDecoder implements ChunkDecoder {
     private int nextRow;
 
     private long nextPageOffset;
-    private FlatDefinitionLevelDecoder levels = new ZeroDefinitionLevelDecoder();
+    /** Absent for a required column. */
+    private @Nullable FlatDefinitionLevelDecoder levels;
+
     private int remainingPageRowCount;
     private @Nullable Page page;
     private @Nullable Slice pageValues;
@@ -79,7 +80,7 @@ final class PageDecoder implements ChunkDecoder {
         }
         int count = Math.min(PIECE_ROW_COUNT, Math.min(remainingPageRowCount, rowCount - nextRow));
         Arrays.fill(validityBits, 0);
-        int valueCount = levels.readNext(validityBits, 0, count);
+        int valueCount = levels == null ? count : levels.readNext(validityBits, 0, count);
         if (valueCount > 0) {
             getPageReader().read(words, valueCount);
         }
@@ -104,7 +105,7 @@ final class PageDecoder implements ChunkDecoder {
         values = memory.allocate(8L * wordCount * rowCount);
         if (location.skippedRowCount() > 0) {
             openNextPage();
-            int valueCount = levels.skip(location.skippedRowCount());
+            int valueCount = levels == null ? location.skippedRowCount() : levels.skip(location.skippedRowCount());
             if (valueCount > 0) {
                 getPageReader().skip(valueCount);
             }
@@ -154,9 +155,10 @@ final class PageDecoder implements ChunkDecoder {
             levelsOffset = Integer.BYTES;
             levelsLength = data.getInt(0);
         }
-        levels = FlatDefinitionLevelDecoder.getFlatDefinitionLevelDecoder(
-                column.optional() ? 1 : 0, WordReaders.VECTORIZED);
-        levels.init(data.slice(levelsOffset, levelsLength));
+        if (column.optional()) {
+            levels = FlatDefinitionLevelDecoder.getFlatDefinitionLevelDecoder(1, WordReaders.VECTORIZED);
+            levels.init(data.slice(levelsOffset, levelsLength));
+        }
         page = nextPage;
         pageValues = data.slice(levelsOffset + levelsLength, data.length() - levelsOffset - levelsLength);
         pageReader = null;

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Reconciler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
-    private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);
+
     private static final Duration CATCH_UP_ROUND_INTERVAL = Duration.ofMillis(500);
 
     private final Transport transport;
@@ -62,14 +62,14 @@ public final class Reconciler {
 
     /** Starts the verification of every copy and the rounds. Interrupting the executor's threads stops them. */
     @SuppressWarnings("FutureReturnValueIgnored") // The stages cannot fail.
-    public void start(Executor executor, Duration verificationTimeout) {
+    public void start(Executor executor, Duration roundInterval, Duration verificationTimeout) {
         verified.completeOnTimeout(false, verificationTimeout.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(this::requestRound);
         executor.execute(() -> {
             files.verifyAll();
             verified.complete(true);
         });
-        executor.execute(this::runRounds);
+        executor.execute(() -> runRounds(roundInterval));
     }
 
     public FileStore getFiles() {
@@ -116,10 +116,10 @@ public final class Reconciler {
                 files.listDamagedFileIds());
     }
 
-    private void runRounds() {
+    private void runRounds(Duration roundInterval) {
         try {
             while (true) {
-                Duration interval = caughtUp.isDone() ? ROUND_INTERVAL : CATCH_UP_ROUND_INTERVAL;
+                Duration interval = caughtUp.isDone() ? roundInterval : CATCH_UP_ROUND_INTERVAL;
                 var _ = roundRequests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
                 roundRequests.drainPermits();
                 try {

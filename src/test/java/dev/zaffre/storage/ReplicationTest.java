@@ -1,0 +1,292 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.StorageCluster.WRITER;
+import static dev.zaffre.storage.StorageCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.TableAdministration.TableList;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicationTest {
+    private static final List<String> WORKERS = List.of("worker-0", "worker-1", "worker-2");
+    private static final int FILE_COUNT = 3;
+    private static final int ROWS_PER_FILE = 100;
+
+    @TempDir
+    Path root;
+
+    private StorageCluster cluster;
+
+    @BeforeEach
+    void importTable() {
+        cluster = new StorageCluster(root);
+        writeTable(cluster.getDataDirectory().resolve("t"), 0);
+        cluster.importTables(3, 2);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void importSpreadsReplicasEvenlyAndRewritesOnlyWhatIsMissing() throws IOException {
+        Path kept = cluster.listFiles("worker-0", ".parquet").getFirst();
+        FileTime modificationTime = Files.getLastModifiedTime(kept);
+        cluster.eraseDisk("worker-1");
+
+        assertThat(cluster.importTables(3, 2)).isEmpty();
+
+        assertThat(Files.getLastModifiedTime(kept)).isEqualTo(modificationTime);
+        assertThat(WORKERS).allMatch(id -> cluster.listFiles(id, ".parquet").size() == 2);
+    }
+
+    @Test
+    void importFollowsChangedSkippedAndUnreadableSources() throws IOException {
+        writeTable(cluster.getDataDirectory().resolve("t"), 70_000);
+        writeTable(cluster.getDataDirectory().resolve("profile"), 0);
+        Files.writeString(
+                Files.createDirectory(cluster.getDataDirectory().resolve("bad")).resolve("a.csv"), "1,2");
+
+        assertThat(cluster.importTables(3, 2, "profile"))
+                .singleElement()
+                .asString()
+                .contains("bad/a.csv");
+
+        cluster.startNodes(3);
+        assertThat(listTableNames(cluster.getWriter())).containsExactly("bad", "t");
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(70_000));
+        assertFails(() -> cluster.readTable("bad"), ErrorCode.DATA_CORRUPT, "bad/a.csv");
+        waitUntil(() -> countCopies() == 2 * FILE_COUNT);
+    }
+
+    @Test
+    void workerWithAnEmptyOrDamagedDiskCopiesItsFilesBeforeItIsCaughtUp() throws IOException {
+        cluster.startNodes(3);
+        cluster.stopNode("worker-0");
+        cluster.eraseDisk("worker-0");
+        restartWorker("worker-0");
+        cluster.stopNode("worker-1");
+        for (Path path : cluster.listFiles("worker-1", "")) {
+            flipBit(path);
+        }
+        restartWorker("worker-1");
+        cluster.stopNode("worker-2");
+        flipBit(cluster.listFiles("worker-2", ".parquet").getFirst());
+        restartWorker("worker-2");
+
+        assertThat(listSplits()).allMatch(split -> getHolders(split).size() == 2);
+        cluster.stopNode("worker-0");
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
+    @Test
+    void scanOfADamagedCopyNamesTheFileAndTheCopyIsRepaired() throws IOException {
+        cluster.startNodes(3);
+        Split split = listSplits().getFirst();
+        String workerId = getHolders(split).getFirst();
+        Path copy = cluster.listFiles(workerId, "%016x.parquet".formatted(split.fileId()))
+                .getFirst();
+        byte[] original = Files.readAllBytes(copy);
+        flipBit(copy);
+
+        assertFails(() -> cluster.readTable("t"), ErrorCode.DATA_CORRUPT, "t/part-0.parquet");
+
+        waitUntil(() -> getHolders(split).contains(workerId));
+        assertThat(copy).hasBinaryContent(original);
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
+    @Test
+    void lastCopyIsWithdrawnBeforeTheScanFailsAndDoesNotBlockARestart() throws IOException {
+        cluster.setSetting("storage.recovery_timeout", "200ms");
+        cluster.startNodes(3);
+        Split split = listSplits().getFirst();
+        String workerId = getHolders(split).getFirst();
+        cluster.stopNode(getHolders(split).getLast());
+        Files.delete(cluster.listFiles(workerId, "%016x.parquet".formatted(split.fileId()))
+                .getFirst());
+
+        assertFails(() -> cluster.readTable("t"), ErrorCode.DATA_UNAVAILABLE, "t/part-0.parquet");
+
+        assertThat(getHolders(split)).isEmpty();
+        cluster.stopNode(workerId);
+        restartWorker(workerId);
+        assertThat(listSplits()).hasSize(FILE_COUNT);
+    }
+
+    @Test
+    void replicasOfALostWorkerAreRestoredAndRemovedWhenItReturns() {
+        cluster.setSetting("storage.restore_delay", "0");
+        cluster.setSetting("storage.report_interval", "50ms");
+        cluster.startNodes(3);
+        cluster.stopNode("worker-2");
+
+        waitUntil(
+                () -> listSplits().stream().allMatch(split -> getHolders(split).size() == 2));
+        assertThat(cluster.listFiles("worker-0", ".parquet")).hasSize(FILE_COUNT);
+        restartWorker("worker-2");
+        waitUntil(() -> countCopies() == 2 * FILE_COUNT);
+    }
+
+    @Test
+    void pinnedVersionOutlivesAReplacementOnEveryCoordinator() {
+        cluster.startNodes(3);
+        CoordinatorStorage reader = cluster.startCoordinator("coordinator-1");
+        TableSnapshot pinned = reader.pinTables();
+
+        changeTable(Action.REPLACE, "T", 1_000);
+
+        try (TableSnapshot current = reader.pinTables()) {
+            assertThat(cluster.readTable(current, "t")).isEqualTo(createRows(1_000));
+        }
+        changeTable(Action.ADD, "u", 2_000);
+        assertThat(countCopies()).isEqualTo(3 * 2 * FILE_COUNT);
+        assertThat(cluster.readTable(pinned, "t")).isEqualTo(createRows(0));
+        pinned.close();
+        cluster.changeTable(WRITER, new TableChange(Action.DROP, "u", null));
+        waitUntil(() -> countCopies() == 2 * FILE_COUNT);
+        assertThat(listTableNames(reader)).containsExactly("t");
+        assertThat(cluster.listFiles(WRITER, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void confirmedChangeSurvivesOldDisksAndARepeatedImport() throws IOException {
+        cluster.copyDisk(WRITER, "old-coordinator");
+        cluster.copyDisk("worker-0", "old-worker");
+        cluster.startNodes(3);
+        changeTable(Action.REPLACE, "t", 1_000);
+        cluster.close();
+        cluster.eraseDisk(WRITER);
+        cluster.eraseDisk("worker-0");
+        cluster.copyDisk("old-coordinator", WRITER);
+        cluster.copyDisk("old-worker", "worker-0");
+
+        CoordinatorStorage coordinator = cluster.startCoordinator(WRITER);
+        cluster.startWorker("worker-0");
+        assertThat(coordinator.whenReady()).isNotDone();
+        cluster.startWorker("worker-1");
+        assertThat(coordinator.whenReady()).isDone();
+        cluster.startWorker("worker-2");
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(1_000));
+
+        cluster.close();
+        cluster.eraseDisk(WRITER);
+        cluster.importTables(3, 2);
+        cluster.startNodes(3);
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(1_000));
+    }
+
+    @Test
+    void filesThatEveryWorkerSeesAreImportedOnce() {
+        cluster.startNodes(3);
+        Path directory = writeTable(root.resolve("shared"), 500);
+
+        TableList list = cluster.changeTable(
+                WRITER, new TableChange(Action.ADD, "u", new Source(directory.toString(), true, 2)));
+
+        assertThat(list.tables().getLast().rowCount()).isEqualTo(FILE_COUNT * ROWS_PER_FILE);
+        assertThat(cluster.readTable("u")).isEqualTo(createRows(500));
+        waitUntil(() -> countCopies() == 2 * 2 * FILE_COUNT);
+    }
+
+    @Test
+    void invalidChangesAreRefusedAndChangeNothing() throws IOException {
+        cluster.startNodes(3);
+        cluster.startCoordinator("coordinator-1");
+        Path bad = Files.createDirectory(root.resolve("bad"));
+        Files.writeString(bad.resolve("a.parquet"), "text");
+        TableChange replacement = new TableChange(Action.REPLACE, "t", new Source(bad.toString(), false, 0));
+        TableChange drop = new TableChange(Action.DROP, "t", null);
+
+        assertFails(() -> changeTable(Action.ADD, "t", 1), ErrorCode.INVALID_REQUEST, "already exists");
+        assertFails(() -> changeTable(Action.REPLACE, "u", 1), ErrorCode.INVALID_REQUEST, "does not exist");
+        assertFails(() -> cluster.changeTable(WRITER, replacement), ErrorCode.DATA_CORRUPT, "t/a.parquet");
+        assertFails(() -> cluster.changeTable("coordinator-1", drop), ErrorCode.INVALID_REQUEST, WRITER);
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+        cluster.stopNode("worker-1");
+        cluster.stopNode("worker-2");
+        assertFails(() -> cluster.changeTable(WRITER, drop), ErrorCode.DATA_UNAVAILABLE, "half of the workers");
+    }
+
+    private void restartWorker(String id) {
+        cluster.startWorker(id);
+        cluster.waitUntilCaughtUp(id);
+    }
+
+    private void changeTable(Action action, String name, long firstId) {
+        Path directory = writeTable(root.resolve("source-" + firstId), firstId);
+        cluster.changeTable(WRITER, new TableChange(action, name, new Source(directory.toString(), false, 0)));
+    }
+
+    private List<Split> listSplits() {
+        try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
+            PlanNode.Scan scan = StorageCluster.createScan(snapshot, "t", null);
+            return snapshot.listSplits(scan);
+        }
+    }
+
+    private List<String> getHolders(Split split) {
+        return cluster.getWriter().getHolders(split.fileId());
+    }
+
+    private long countCopies() {
+        return WORKERS.stream()
+                .map(id -> cluster.listFiles(id, ".parquet"))
+                .flatMap(List::stream)
+                .count();
+    }
+
+    private static List<String> listTableNames(CoordinatorStorage coordinator) {
+        try (TableSnapshot snapshot = coordinator.pinTables()) {
+            return snapshot.listTables().stream().map(TableSchema::name).toList();
+        }
+    }
+
+    private static Path writeTable(Path directory, long firstId) {
+        for (int index = 0; index < FILE_COUNT; index++) {
+            long start = firstId + index * ROWS_PER_FILE;
+            DuckDb.writeParquet(
+                    directory.resolve("part-" + index + ".parquet"),
+                    "SELECT range AS id FROM range(%d, %d)".formatted(start, start + ROWS_PER_FILE));
+        }
+        return directory;
+    }
+
+    private static List<List<Long>> createRows(long firstId) {
+        return LongStream.range(firstId, firstId + FILE_COUNT * ROWS_PER_FILE)
+                .mapToObj(List::of)
+                .toList();
+    }
+
+    private static void flipBit(Path path) throws IOException {
+        byte[] bytes = Files.readAllBytes(path);
+        bytes[bytes.length / 3] ^= 1;
+        Files.write(path, bytes);
+    }
+
+    private static void assertFails(ThrowingCallable action, ErrorCode code, String messagePart) {
+        assertThatThrownBy(action)
+                .hasMessageContaining(messagePart)
+                .extracting(failure -> ZaffreException.from(failure).getCode())
+                .isEqualTo(code);
+    }
+}

@@ -1,0 +1,231 @@
+package dev.zaffre.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.testing.RandomRows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SourceTableTest {
+    private static final Path PARQUET_TESTING = Path.of("../shared/parquet-testing");
+    private static final String EVERY_TYPE = """
+            SELECT i % 3 = 0 AS flag, (i % 200 - 100)::TINYINT AS i8, (i % 256)::UTINYINT AS u8,
+                (i * 7 - 9000)::SMALLINT AS i16, (i * 21)::USMALLINT AS u16, (-i * 999)::INTEGER AS i32,
+                (4294967295 - i)::UINTEGER AS u32, hash(i) AS u64, (hash(i)::HUGEINT - 9223372036854775808)::BIGINT AS i64,
+                (i / 7)::FLOAT AS f32, CASE WHEN i % 50 = 0 THEN 'nan'::DOUBLE ELSE -i / 7 END AS f64,
+                (i / 8 - 100)::DECIMAL(9,3) AS d9, (i * -12345678.9)::DECIMAL(18,4) AS d18,
+                ((i - 1500)::HUGEINT * 1234567890123456789012345)::DECIMAL(38,5) AS d38,
+                DATE '1965-01-01' + i::INTEGER AS day, TIMESTAMP '1969-12-31' + to_microseconds(i * 77777777) AS micros,
+                (TIMESTAMP '2020-01-01' + to_milliseconds(i))::TIMESTAMP_MS AS millis,
+                make_timestamp_ns(i * 1000000001) AS nanos, 'é' || i % 5 AS label, repeat('x', i % 70) || i AS text,
+                ('b' || i)::BLOB AS bytes, NULL::VARCHAR AS absent
+            FROM (SELECT CASE WHEN range % 11 = 3 OR range BETWEEN 100 AND 400 THEN NULL ELSE range END AS i FROM range(3000))
+            """;
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COMPRESSION snappy",
+                "COMPRESSION zstd, PARQUET_VERSION v2",
+                "COMPRESSION gzip, ROW_GROUP_SIZE 2048",
+                "COMPRESSION lz4_raw, DICTIONARY_SIZE_LIMIT 0",
+                "COMPRESSION uncompressed, PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0",
+                "DICTIONARY_SIZE_LIMIT 100000"
+            })
+    void readsEveryTypeInEveryCodecAndEncoding(String options) {
+        DuckDb.writeParquet(directory.resolve("a.parquet"), EVERY_TYPE, options);
+
+        assertThat(SourceTable.open(directory).getColumns()).hasSize(22);
+        assertMatchesDuckDb("a.parquet");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "alltypes_plain.snappy",
+                "alltypes_tiny_pages",
+                "binary_truncated_min_max",
+                "byte_array_decimal",
+                "byte_stream_split.zstd",
+                "column_chunk_key_value_metadata",
+                "datapage_v1-snappy-compressed-checksum",
+                "datapage_v2_empty_datapage.snappy",
+                "delta_binary_packed",
+                "delta_encoding_optional_column",
+                "fixed_length_decimal",
+                "int32_decimal",
+                "int32_with_null_pages",
+                "lz4_raw_compressed",
+                "nan_in_stats",
+                "nested_lists.snappy"
+            })
+    void readsTheFilesOfOtherWriters(String name) throws IOException {
+        copyTestFile(name + ".parquet");
+
+        assertMatchesDuckDb(name + ".parquet");
+        assertThat(SourceTable.open(directory).computeSchema().columns()).isNotEmpty();
+    }
+
+    @Test
+    void pageWithWrongCrcNamesTheFile() throws IOException {
+        copyTestFile("datapage_v1-corrupt-checksum.parquet");
+
+        assertOpenFails("datapage_v1-corrupt-checksum.parquet", "CRC");
+    }
+
+    @Test
+    void largeRowGroupBecomesSeveralSplits() {
+        DuckDb.writeParquet(
+                directory.resolve("a.parquet"),
+                "SELECT nullif(range, range // 7 * 7)::INTEGER AS id, 'v' || range % 9 AS label FROM range(300001)",
+                "ROW_GROUP_SIZE 1000000");
+
+        assertThat(SourceTable.open(directory).getSplitCount()).isEqualTo(2);
+        assertMatchesDuckDb("a.parquet");
+    }
+
+    @Test
+    void columnOrderEmptyFilesAndMarkersDoNotMatter() throws IOException {
+        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS x, [1, 2] AS list, 'a' AS y");
+        DuckDb.writeParquet(directory.resolve("b.parquet"), "SELECT 'b' AS y, 2 AS x, [3] AS list");
+        DuckDb.writeParquet(directory.resolve("c.parquet"), "SELECT 'c' AS y, 3 AS x, [4] AS list WHERE false");
+        Files.writeString(directory.resolve("_SUCCESS"), "");
+        Files.writeString(Files.createDirectory(directory.resolve(".staging")).resolve("d.parquet"), "partial");
+        SourceTable table = SourceTable.open(directory);
+
+        assertThat(readRows(table)).containsExactly(List.of(1L, "a"), List.of(2L, "b"));
+        assertThat(table.computeSchema().columns())
+                .extracting(TableColumn::type)
+                .containsExactly(Type.INTEGER, null, Type.VARCHAR);
+    }
+
+    @Test
+    void partitionDirectoriesBecomeTypedColumns() {
+        DuckDb.writeParquet(directory.resolve("year=2024/day=2024-02-29/city=S%C3%A3o+P%/a.parquet"), "SELECT 1 AS x");
+        DuckDb.writeParquet(
+                directory.resolve("year=7/day=__HIVE_DEFAULT_PARTITION__/city=12/a.parquet"), "SELECT 2 AS x");
+        SourceTable table = SourceTable.open(directory);
+
+        assertThat(table.getColumns())
+                .extracting(Column::type)
+                .containsExactly(Type.INTEGER, Type.BIGINT, Type.DATE, Type.VARCHAR);
+        assertThat(readRows(table)).hasToString("[[1, 2024, 2024-02-29, São+P%], [2, 7, null, 12]]");
+    }
+
+    @Test
+    void conflictingSchemasNameBothFiles() {
+        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS x");
+        DuckDb.writeParquet(directory.resolve("b.parquet"), "SELECT 'one' AS x");
+
+        assertOpenFails("a.parquet", "b.parquet", "INTEGER", "VARCHAR");
+    }
+
+    @Test
+    void fileThatIsNotParquetIsNamed() throws IOException {
+        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS x");
+        Files.writeString(directory.resolve("notes.txt"), "These are not rows.");
+
+        assertOpenFails("notes.txt", "not a Parquet file");
+    }
+
+    @Test
+    void damagedFileGivesRowsOrAnErrorThatNamesIt() throws IOException {
+        Path file = directory.resolve("a.parquet");
+        DuckDb.writeParquet(file, EVERY_TYPE + " LIMIT 60", "COMPRESSION uncompressed", "PARQUET_VERSION v2");
+        byte[] original = Files.readAllBytes(file);
+        Random random = new Random(1);
+        int failureCount = 0;
+        for (int attempt = 0; attempt < 300; attempt++) {
+            byte[] damaged = original.clone();
+            damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(8));
+            Files.write(file, damaged);
+            try {
+                readRows(SourceTable.open(directory));
+            } catch (ZaffreException e) {
+                assertThat(e).hasMessageContaining("a.parquet");
+                failureCount++;
+            }
+        }
+        assertThat(failureCount).isPositive();
+    }
+
+    @Test
+    void distinctCountsTellFewGroupsFromMany() {
+        DuckDb.writeParquet(
+                directory.resolve("a.parquet"),
+                "SELECT range AS id, 'c' || hash(range) % 40 AS category, range // 4096 AS day FROM range(409600)",
+                "ROW_GROUP_SIZE 4096");
+
+        assertThat(SourceTable.open(directory).computeSchema().columns())
+                .extracting(TableColumn::distinctCount)
+                .containsExactly(409_600L, 40L, 100L);
+    }
+
+    private void copyTestFile(String fileName) throws IOException {
+        assumeTrue(Files.isDirectory(PARQUET_TESTING));
+        Files.copy(PARQUET_TESTING.resolve(fileName), directory.resolve(fileName));
+    }
+
+    private void assertOpenFails(String... messageParts) {
+        assertThatThrownBy(() -> SourceTable.open(directory))
+                .hasMessageContainingAll(messageParts)
+                .extracting(failure -> ZaffreException.from(failure).getCode())
+                .isEqualTo(ErrorCode.DATA_CORRUPT);
+    }
+
+    private void assertMatchesDuckDb(String fileName) {
+        SourceTable table = SourceTable.open(directory);
+        String columns = table.getColumns().stream()
+                .map(column -> '"' + column.name() + '"')
+                .collect(Collectors.joining(", "));
+        List<List<Object>> expected = RandomRows.toComparable(
+                DuckDb.readRows("SELECT " + columns + " FROM '" + directory.resolve(fileName) + "'"));
+        List<List<Object>> actual = RandomRows.toComparable(readRows(table));
+
+        assertThat(actual).hasSameSizeAs(expected);
+        for (int row = 0; row < expected.size(); row++) {
+            if (!actual.get(row).equals(expected.get(row))) {
+                assertThat(actual.get(row)).as("row %d", row).isEqualTo(expected.get(row));
+            }
+        }
+    }
+
+    private static List<List<Object>> readRows(SourceTable table) {
+        MemoryPool pool = new MemoryPool("test", 1 << 28);
+        List<List<Object>> rows = new ArrayList<>();
+        try (MemoryContext memory = pool.createContext()) {
+            for (int splitIndex = 0; splitIndex < table.getSplitCount(); splitIndex++) {
+                Batch batch = table.readSplit(splitIndex, table.getColumns(), memory);
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    rows.add(JavaValues.getRow(batch, row));
+                }
+            }
+        } finally {
+            pool.trim();
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,249 @@
+package dev.zaffre.storage;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.TableAdministration.TableList;
+import dev.zaffre.storage.scan.ScanFactory;
+import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The storage of coordinators and workers in one process, connected by sockets. */
+final class StorageCluster implements AutoCloseable {
+    static final String WRITER = "coordinator-0";
+
+    record Coordinator(Transport transport, CoordinatorStorage storage) {}
+
+    record Worker(Transport transport, WorkerStorage storage, MemoryPool cachePool, Metrics metrics) {}
+
+    private final Path root;
+    private final Map<String, String> settings = new HashMap<>(Map.of("transport.threads", "1"));
+    private final Map<String, Coordinator> coordinators = new TreeMap<>();
+    private final Map<String, Worker> workers = new TreeMap<>();
+    private long cacheLimit = 256 << 20;
+
+    StorageCluster(Path root) {
+        this.root = root;
+    }
+
+    void setCacheLimit(long limit) {
+        cacheLimit = limit;
+    }
+
+    void setSetting(String key, String value) {
+        settings.put(key, value);
+    }
+
+    Path getDataDirectory() {
+        return root.resolve("data");
+    }
+
+    List<String> importTables(int workerCount, int replicaCount, String... skippedTableNames) {
+        Map<String, Path> directories = new TreeMap<>();
+        listWorkerIds(workerCount).forEach(id -> directories.put(id, root.resolve(id)));
+        return new LocalImport(directories, List.of(root.resolve(WRITER)), replicaCount)
+                .importTables(getDataDirectory(), Set.of(skippedTableNames));
+    }
+
+    /** Starts the writer and the workers, and waits until they serve. */
+    void startNodes(int workerCount) {
+        startCoordinator(WRITER);
+        listWorkerIds(workerCount).forEach(this::startWorker);
+        workers.keySet().forEach(this::waitUntilCaughtUp);
+    }
+
+    CoordinatorStorage startCoordinator(String id) {
+        Transport transport = new Transport(createOptions(id), new Metrics());
+        Coordinator coordinator = new Coordinator(transport, new CoordinatorStorage(createOptions(id), transport));
+        transport.start();
+        coordinators.put(id, coordinator);
+        workers.values().forEach(worker -> connect(worker, coordinator));
+        return coordinator.storage();
+    }
+
+    void startWorker(String id) {
+        Metrics metrics = new Metrics();
+        Transport transport = new Transport(createOptions(id), metrics);
+        MemoryPool pool = new MemoryPool("worker.cache_limit", cacheLimit);
+        Worker worker =
+                new Worker(transport, new WorkerStorage(createOptions(id), transport, pool, metrics), pool, metrics);
+        transport.start();
+        workers.put(id, worker);
+        coordinators.values().forEach(coordinator -> connect(worker, coordinator));
+    }
+
+    void waitUntilCaughtUp(String workerId) {
+        getWorker(workerId)
+                .storage()
+                .whenCaughtUp()
+                .orTimeout(30, TimeUnit.SECONDS)
+                .join();
+    }
+
+    void stopNode(String id) {
+        Coordinator coordinator = coordinators.remove(id);
+        if (coordinator != null) {
+            coordinator.transport().close();
+            coordinator.storage().close();
+            return;
+        }
+        Worker worker = workers.remove(id);
+        worker.transport().close();
+        worker.storage().close();
+        worker.cachePool().trim();
+        coordinators.values().forEach(remaining -> remaining.storage().removeWorker(id));
+    }
+
+    Worker getWorker(String id) {
+        return workers.get(id);
+    }
+
+    CoordinatorStorage getWriter() {
+        return coordinators.get(WRITER).storage();
+    }
+
+    TableList changeTable(String coordinatorId, TableChange change) {
+        try (Transport client = TestNodes.startTransport("client")) {
+            return client.connect(coordinators.get(coordinatorId).transport().getAddress())
+                    .call(TableAdministration.CHANGE_TABLE, change, Duration.ofSeconds(30))
+                    .join();
+        } catch (CompletionException e) {
+            throw ZaffreException.from(e);
+        }
+    }
+
+    /** Returns a scan of every column. */
+    static PlanNode.Scan createScan(TableSnapshot snapshot, String tableName, Expression filter) {
+        TableSchema table = snapshot.listTables().stream()
+                .filter(schema -> schema.name().equals(tableName))
+                .findFirst()
+                .orElseThrow();
+        List<Column> columns = table.columns().stream()
+                .map(column -> new Column(column.name(), column.type()))
+                .toList();
+        return new PlanNode.Scan(
+                tableName,
+                table.version(),
+                columns,
+                filter,
+                IntStream.range(0, columns.size()).boxed().toList());
+    }
+
+    List<List<Object>> runScan(String workerId, PlanNode.Scan scan, List<Split> splits, int batchSize) {
+        try (OperatorHarness harness = new OperatorHarness(batchSize)) {
+            ScanFactory factory = getWorker(workerId).storage().createScanFactory(scan, splits, harness.getFragment());
+            try {
+                List<List<Object>> rows = harness.run(factory);
+                if (factory.getCompletedSplitCount() != splits.size()) {
+                    fail("Completed %d of %d splits", factory.getCompletedSplitCount(), splits.size());
+                }
+                return rows;
+            } finally {
+                factory.close();
+            }
+        }
+    }
+
+    /** Reads each split of a table from the first worker that holds its file. */
+    List<List<Object>> readTable(TableSnapshot snapshot, String tableName) {
+        PlanNode.Scan scan = createScan(snapshot, tableName, null);
+        List<List<Object>> rows = new ArrayList<>();
+        for (Split split : snapshot.listSplits(scan)) {
+            rows.addAll(runScan(getWriter().getHolders(split.fileId()).getFirst(), scan, List.of(split), 4096));
+        }
+        return rows;
+    }
+
+    List<List<Object>> readTable(String tableName) {
+        try (TableSnapshot snapshot = getWriter().pinTables()) {
+            return readTable(snapshot, tableName);
+        }
+    }
+
+    /** Returns the files of a node whose names end with {@code suffix}. */
+    List<Path> listFiles(String nodeId, String suffix) {
+        try (Stream<Path> paths = Files.list(root.resolve(nodeId).resolve("tables"))) {
+            return paths.filter(path -> path.toString().endsWith(suffix))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void eraseDisk(String nodeId) throws IOException {
+        try (Stream<Path> paths = Files.walk(root.resolve(nodeId))) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    void copyDisk(String sourceId, String targetId) throws IOException {
+        Path target = Files.createDirectories(root.resolve(targetId).resolve("tables"));
+        for (Path path : listFiles(sourceId, "")) {
+            Files.copy(path, target.resolve(path.getFileName()));
+        }
+    }
+
+    static void waitUntil(BooleanSupplier condition) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0) {
+                fail("The condition did not hold within 30 s");
+            }
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(workers.keySet()).forEach(this::stopNode);
+        List.copyOf(coordinators.keySet()).forEach(this::stopNode);
+    }
+
+    private static List<String> listWorkerIds(int workerCount) {
+        return IntStream.range(0, workerCount)
+                .mapToObj(index -> "worker-" + index)
+                .toList();
+    }
+
+    private static void connect(Worker worker, Coordinator coordinator) {
+        worker.storage()
+                .connect(worker.transport().connect(coordinator.transport().getAddress()))
+                .join();
+    }
+
+    private NodeOptions createOptions(String id) {
+        return new NodeOptions(
+                id, root.resolve(id), "127.0.0.1", "127.0.0.1", 0, 0, null, List.of(), new Configuration(settings));
+    }
+}
