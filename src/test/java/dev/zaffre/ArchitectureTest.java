@@ -22,7 +22,7 @@ class ArchitectureTest {
             .layer("nodes")
             .definedBy(toPatterns("coordinator", "worker", "simulator", "client"))
             .layer("features")
-            .definedBy(toPatterns("sql", "spool", "broadcast", "lookup", "exchange", "storage"))
+            .definedBy(toPatterns("sql", "spool", "broadcast", "lookup", "exchange", "storage", "dispatch"))
             .layer("engine")
             .definedBy(toPatterns("execution", "plan", "transport"))
             .layer("base")

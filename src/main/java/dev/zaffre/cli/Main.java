@@ -30,6 +30,8 @@ import picocli.CommandLine.TypeConversionException;
             SqlCommand.class,
             BenchCommand.class,
             ClusterCommand.class,
+            NodeCommand.CoordinatorCommand.class,
+            NodeCommand.WorkerCommand.class,
             NodeCommand.SimulatorCommand.class,
             DemoCommand.class,
             SettingsCommand.class

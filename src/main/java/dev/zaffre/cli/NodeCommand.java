@@ -4,7 +4,9 @@ import dev.zaffre.bench.data.Shard;
 import dev.zaffre.common.Node;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
+import dev.zaffre.coordinator.Coordinator;
 import dev.zaffre.simulator.LookupSimulator;
+import dev.zaffre.worker.Worker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -101,6 +103,25 @@ abstract class NodeCommand implements Callable<Integer> {
                     "The secret in " + (secretFile == null ? "ZAFFRE_SECRET" : secretFile) + " is empty");
         }
         return secret == null ? null : secret.strip();
+    }
+
+    @Command(name = "coordinator", description = "Run a coordinator in the foreground.")
+    static final class CoordinatorCommand extends NodeCommand {
+        @Override
+        Node startNode(NodeOptions options) throws IOException {
+            return new Coordinator(options);
+        }
+    }
+
+    @Command(name = "worker", description = "Run a worker in the foreground.")
+    static final class WorkerCommand extends NodeCommand {
+        @Override
+        Node startNode(NodeOptions options) throws IOException {
+            if (coordinators.isEmpty()) {
+                throw Arguments.createError("A worker requires --coordinators");
+            }
+            return new Worker(options);
+        }
     }
 
     @Command(name = "lookup-simulator", description = "Run a lookup simulator in the foreground.")

@@ -23,7 +23,12 @@ public final class Pipeline {
     /** Appends an operator; the last one is the sink, which emits nothing. */
     public void addOperator(OperatorFactory factory, FragmentContext fragment) {
         OperatorContext context = new OperatorContext(fragment);
-        operators.add(factory.createOperator(context));
+        try {
+            operators.add(factory.createOperator(context));
+        } catch (RuntimeException e) {
+            context.getMemory().close();
+            throw e;
+        }
         contexts.add(context);
     }
 

@@ -1,6 +1,5 @@
 package dev.zaffre.plan;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +31,7 @@ public record Fragment(
 
     /** Returns the steps from the source to the root. */
     public List<PlanNode> listSteps() {
-        List<PlanNode> steps = new ArrayList<>();
-        for (PlanNode step = root; step != null; step = step.input()) {
-            steps.addFirst(step);
-        }
-        return steps;
+        return root.listSteps();
     }
 
     public PlanNode getSource() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,15 @@ public sealed interface PlanNode {
     /** Returns the previous step; absent for the source of the chain. */
     default @Nullable PlanNode input() {
         return null;
+    }
+
+    /** Returns the steps from the source of the chain to this one. */
+    default List<PlanNode> listSteps() {
+        List<PlanNode> steps = new ArrayList<>();
+        for (PlanNode step = this; step != null; step = step.input()) {
+            steps.addFirst(step);
+        }
+        return steps;
     }
 
     /** Reads {@code columns}, keeps the rows that pass {@code filter}, and emits {@code outputs}, indexes into {@code columns}. */

@@ -1,0 +1,29 @@
+# Resuming a partly delivered result
+
+Problem: a worker dies after the client has fetched rows. The rest must follow without a gap or a duplicate.
+
+| option | covers | trap |
+| --- | --- | --- |
+| Spool a split only when it is complete | Unordered exports | A row group can be larger than the whole spool |
+| Carry a source position in each batch | Unordered exports | Every operator must track positions; a one-to-many join can stop in the middle of a source row |
+| Resume after the last sort key | Ordered results | Needs a proof that the key is unique and immutable, which the planner rarely has: nothing declares `sale_id` unique |
+| Recompute, drop as many rows as are spooled, and compare their hash | Both | Hashes every result row |
+
+Chosen: the last. It needs no proof in advance, because it checks afterwards. If the dropped rows are the same multiset as
+the spooled ones, then spool plus remainder is exactly the new attempt's result, whatever happened to ties, floating-point
+sums or profiles. If not, the query fails with `WORKER_LOST`. The hash is a sum of 64-bit row hashes, computed by the worker
+that encodes the frame, so the coordinator still forwards frames without decoding them.
+
+For a plan that keeps split order the ledger has one entry for each split, and finished splits are not run again. That
+shortcut is off when the plan has a subquery image: the subquery may give other rows the second time (LIMIT without an
+order), and unchecked old splits would mix two executions.
+
+What it gives up against source positions: if a profile changes within the already spooled part of an unfinished split, the
+query fails although it could have gone on.
+
+# Suspicion before death
+
+One timeout cannot serve both needs: dashboards must move within about a second of a pause, and a query whose only replica is
+on the paused worker should wait. So after 1 s of silence a query moves only if a layout without that worker exists and the
+retry is safe; after 10 s the worker is dropped. Silence is counted in ticks of the event loop that reads the heartbeats, so
+a coordinator that was itself paused suspects nobody.

@@ -1,0 +1,93 @@
+package dev.zaffre.coordinator;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.Node;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.coordinator.cluster.Membership;
+import dev.zaffre.coordinator.execution.DistributedEngine;
+import dev.zaffre.coordinator.http.QueryApi;
+import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.dispatch.TaskHost;
+import dev.zaffre.lookup.LookupCatalog;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.spool.Spool;
+import dev.zaffre.storage.CoordinatorStorage;
+import dev.zaffre.transport.HttpServer;
+import dev.zaffre.transport.Transport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A node that admits, plans and schedules queries, spools their results and serves them to clients. */
+public final class Coordinator implements Node {
+    /** After this time, a coordinator serves although some workers or the lookup store are still missing. */
+    private static final long STARTUP_GRACE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private final Transport transport;
+    private final TaskHost host;
+    private final Membership membership;
+    private final CoordinatorStorage storage;
+    private final LookupCatalog lookups;
+    private final Spool spool;
+    private final QueryRegistry registry;
+    private final QueryApi api;
+    private final HttpServer httpServer;
+    private final CompletableFuture<Void> warmUp;
+    private final int minimumWorkerCount;
+    private final long startNanos = System.nanoTime();
+
+    public Coordinator(NodeOptions options) {
+        Configuration configuration = options.configuration();
+        Metrics metrics = new Metrics();
+        minimumWorkerCount = configuration.get(CoordinatorSettings.MINIMUM_WORKERS);
+        int threadCount = configuration.get(CoordinatorSettings.THREADS);
+        MemoryPool rootPool = new MemoryPool(
+                CoordinatorSettings.MEMORY_LIMIT.key(), configuration.get(CoordinatorSettings.MEMORY_LIMIT));
+        metrics.registerGauge(
+                "zaffre_root_memory_bytes", "Memory held by the root tasks of queries.", rootPool::getUsedBytes);
+
+        transport = new Transport(options, metrics);
+        host = new TaskHost(options, transport, rootPool, threadCount, metrics);
+        membership = new Membership(transport, configuration, metrics);
+        storage = new CoordinatorStorage(options, transport);
+        lookups = new LookupCatalog(transport, configuration);
+        DistributedEngine engine =
+                new DistributedEngine(transport, host, membership, storage, lookups, configuration, metrics);
+        warmUp = CompletableFuture.runAsync(engine::warmUp);
+        spool = new Spool(options.directory().resolve("spool"), configuration, metrics);
+        registry = new QueryRegistry(engine, spool, configuration, metrics);
+        api = new QueryApi(registry, configuration);
+        transport.start();
+        httpServer = new HttpServer(options, metrics, this::isReady, threadCount, api);
+    }
+
+    @Override
+    public NodeAddress getRpcAddress() {
+        return transport.getAddress();
+    }
+
+    @Override
+    public String getHttpUrl() {
+        return httpServer.getUrl();
+    }
+
+    @Override
+    public void close() {
+        httpServer.close();
+        api.close();
+        registry.close();
+        lookups.close();
+        transport.close();
+        host.close();
+        spool.close();
+        storage.close();
+    }
+
+    private boolean isReady() {
+        boolean isComplete = membership.listWorkers().size() >= minimumWorkerCount && lookups.isReady();
+        return warmUp.isDone()
+                && storage.whenReady().isDone()
+                && (isComplete || System.nanoTime() - startNanos > STARTUP_GRACE_NANOS);
+    }
+}

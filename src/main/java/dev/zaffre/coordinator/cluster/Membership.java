@@ -1,0 +1,111 @@
+package dev.zaffre.coordinator.cluster;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.dispatch.ControlMessages;
+import dev.zaffre.dispatch.ControlMessages.Heartbeat;
+import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.dispatch.DispatchSettings;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The workers that have joined this coordinator, and the failure detector.
+ *
+ * <p>A silent worker is first suspected, which moves the queries that can move without risk, and much later dropped.
+ * Silence is counted in ticks of the thread that reads the worker's heartbeats, not by the clock, so a coordinator that
+ * is paused or starved blames no worker for it.
+ */
+public final class Membership {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+
+    private final ConcurrentNavigableMap<String, WorkerSession> sessionsById = new ConcurrentSkipListMap<>();
+    private final long tickNanos;
+    private final Duration suspicionTimeout;
+    private final Duration leaseTimeout;
+
+    public Membership(Transport transport, Configuration configuration, Metrics metrics) {
+        tickNanos = Math.max(
+                1_000_000,
+                configuration.get(DispatchSettings.HEARTBEAT_INTERVAL).toNanos() / 2);
+        suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
+        leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
+        transport.registerSyncHandler(ControlMessages.JOIN, this::addWorker);
+        transport.registerSyncHandler(ControlMessages.HEARTBEAT, this::recordHeartbeat);
+        metrics.registerGauge("zaffre_workers", "Workers that have joined this coordinator.", sessionsById::size);
+    }
+
+    /** Returns the joined workers, suspected ones included, in the order of their ids. */
+    public List<WorkerSession> listWorkers() {
+        return List.copyOf(sessionsById.values());
+    }
+
+    /** Returns the healthy workers, or all if none is. */
+    public List<WorkerSession> listPreferredWorkers() {
+        return preferHealthy(listWorkers());
+    }
+
+    public static List<WorkerSession> preferHealthy(List<WorkerSession> workers) {
+        List<WorkerSession> healthyWorkers =
+                workers.stream().filter(WorkerSession::isHealthy).toList();
+        return healthyWorkers.isEmpty() ? workers : healthyWorkers;
+    }
+
+    public @Nullable WorkerSession findWorker(String workerId) {
+        return sessionsById.get(workerId);
+    }
+
+    private Empty addWorker(Connection connection, Join join) {
+        WorkerSession session = new WorkerSession(connection, join);
+        WorkerSession previous = sessionsById.get(session.getId());
+        if (previous != null && previous.isHealthy() && !previous.getAddress().equals(join.address())) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "The worker at " + previous.getAddress() + " already has the id " + session.getId());
+        }
+        if (previous != null) {
+            previous.getConnection().close("the worker joined again");
+        }
+        sessionsById.put(session.getId(), session);
+        LOGGER.info("Worker {} joined", connection);
+        Future<?> ticks = connection
+                .getEventLoop()
+                .scheduleWithFixedDelay(() -> checkSilence(session), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+        connection.addCloseListener(() -> {
+            ticks.cancel(false);
+            sessionsById.remove(session.getId(), session);
+            LOGGER.warn(connection.createCloseException().getMessage());
+        });
+        return Empty.INSTANCE;
+    }
+
+    private Empty recordHeartbeat(Connection connection, Heartbeat heartbeat) {
+        WorkerSession session = sessionsById.get(connection.getPeer().nodeId());
+        if (session == null || !session.getConnection().equals(connection)) {
+            throw new ZaffreException(ErrorCode.WORKER_LOST, "This connection has not joined the coordinator");
+        }
+        session.recordHeartbeat(heartbeat.crowded());
+        return Empty.INSTANCE;
+    }
+
+    private void checkSilence(WorkerSession session) {
+        long silentNanos = session.addSilence(tickNanos);
+        if (silentNanos > leaseTimeout.toNanos()) {
+            session.getConnection().close("no heartbeat for " + leaseTimeout.toMillis() + " ms");
+        } else if (silentNanos > suspicionTimeout.toNanos()) {
+            session.markSuspect();
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package dev.zaffre.coordinator.execution;
+
+import dev.zaffre.broadcast.ImageDescriptor;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.coordinator.scheduling.TaskLayout;
+import dev.zaffre.dispatch.ControlMessages;
+import dev.zaffre.dispatch.ControlMessages.Release;
+import dev.zaffre.dispatch.ControlMessages.Start;
+import dev.zaffre.dispatch.ControlMessages.Usage;
+import dev.zaffre.dispatch.LocalAttempt;
+import dev.zaffre.dispatch.NodeBindings;
+import dev.zaffre.dispatch.TaskGroup;
+import dev.zaffre.dispatch.TaskHost;
+import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.QueryExchanges;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.transport.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One try to run a plan on one layout. Its id is in every message, so nothing that a worker sends for it, however late,
+ * can reach another attempt.
+ */
+final class Attempt {
+    private final String id;
+    private final TaskLayout layout;
+    private final Duration callTimeout;
+    private final LocalAttempt rootTask;
+    private final CompletableFuture<Void> outcome = new CompletableFuture<>();
+    private final List<Runnable> unwatchActions = new ArrayList<>();
+
+    Attempt(
+            String id,
+            TaskLayout layout,
+            Function<OperatorContext, FrameSink> resultSink,
+            TaskHost host,
+            Duration callTimeout) {
+        this.id = id;
+        this.layout = layout;
+        this.callTimeout = callTimeout;
+        rootTask = host.createAttempt(id, List.of(layout.root()), new RootBindings(resultSink));
+    }
+
+    /**
+     * Sends the workers their tasks. The root task starts when all have accepted, so an attempt that a worker rejects
+     * has spooled nothing.
+     *
+     * @param onSuspicion called repeatedly while one of the workers is silent
+     * @return a future that completes when the root task has finished, or with the first failure anywhere
+     */
+    CompletableFuture<Void> start(
+            Map<Integer, ImageDescriptor> images, boolean small, Consumer<WorkerSession> onSuspicion) {
+        List<CompletableFuture<?>> acceptances = new ArrayList<>();
+        layout.groupsByWorker().forEach((worker, groups) -> {
+            watchWorker(worker, () -> onSuspicion.accept(worker));
+            acceptances.add(worker.getConnection()
+                    .call(ControlMessages.START, new Start(id, groups, images, small), callTimeout)
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            fail(failure);
+                        }
+                    }));
+        });
+        var _ = CompletableFuture.allOf(acceptances.toArray(CompletableFuture[]::new))
+                .thenRun(() -> rootTask.start(this::fail))
+                .thenCompose(_ -> rootTask.getEnd())
+                .thenRun(() -> outcome.complete(null));
+        return outcome;
+    }
+
+    void fail(Throwable failure) {
+        outcome.completeExceptionally(ZaffreException.from(failure));
+    }
+
+    /**
+     * Ends the attempt everywhere, and waits for the root task alone.
+     *
+     * @return the CPU time of the workers, once each has released the attempt or is lost
+     */
+    CompletableFuture<Long> release() {
+        unwatchActions.forEach(Runnable::run);
+        CompletableFuture<Long> cpuNanos = CompletableFuture.completedFuture(0L);
+        for (WorkerSession worker : layout.groupsByWorker().keySet()) {
+            CompletableFuture<Usage> usage = worker.getConnection()
+                    .call(ControlMessages.RELEASE, new Release(id), callTimeout)
+                    .exceptionally(_ -> new Usage(0));
+            cpuNanos = cpuNanos.thenCombine(usage, (sum, next) -> sum + next.cpuNanos());
+        }
+        rootTask.cancel();
+        rootTask.getEnd().join();
+        return cpuNanos;
+    }
+
+    private void watchWorker(WorkerSession worker, Runnable onSuspicion) {
+        Connection connection = worker.getConnection();
+        Runnable onClose = () -> fail(connection.createCloseException());
+        connection.addCloseListener(onClose);
+        worker.addSuspicionListener(onSuspicion);
+        unwatchActions.add(() -> {
+            connection.removeCloseListener(onClose);
+            worker.removeSuspicionListener(onSuspicion);
+        });
+    }
+
+    private record RootBindings(Function<OperatorContext, FrameSink> resultSink) implements NodeBindings {
+        @Override
+        public OperatorFactory createDataStep(PlanNode step, TaskGroup group, FragmentContext fragment) {
+            throw new IllegalArgumentException(
+                    "A root fragment cannot run " + step.getClass().getSimpleName());
+        }
+
+        @Override
+        public List<FrameSink> openSinks(
+                TaskGroup group, int taskIndex, QueryExchanges exchanges, OperatorContext context) {
+            return List.of(resultSink.apply(context));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.zaffre.coordinator.execution;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.broadcast.ImageDirectory;
+import dev.zaffre.lookup.LookupCatalog;
+import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.TableSnapshot;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Shows the planner the lookup tables, and the stored tables that the query being planned has pinned. */
+final class ClusterCatalog implements Catalog {
+    private static final ScopedValue<TableSnapshot> PINNED_TABLES = ScopedValue.newInstance();
+
+    private final LookupCatalog lookups;
+    private final ImageDirectory images;
+
+    @GuardedBy("this")
+    private List<TableSchema> lastTables = List.of();
+
+    ClusterCatalog(LookupCatalog lookups, ImageDirectory images) {
+        this.lookups = lookups;
+        this.images = images;
+    }
+
+    /** Runs {@code planning}, during which this catalog answers from {@code tables}. */
+    <T> T planWith(TableSnapshot tables, Supplier<T> planning) {
+        return ScopedValue.where(PINNED_TABLES, tables).call(planning::get);
+    }
+
+    @Override
+    public synchronized List<TableSchema> listTables() {
+        List<TableSchema> tables = Stream.concat(
+                        PINNED_TABLES.get().listTables().stream(), lookups.listTables().stream())
+                .toList();
+        if (!tables.equals(lastTables)) {
+            lastTables = tables;
+        }
+        return lastTables;
+    }
+
+    @Override
+    public long countCandidateRows(PlanNode.Scan scan) {
+        return PINNED_TABLES.get().countCandidateRows(scan);
+    }
+
+    @Override
+    public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
+        return images.isUniqueKey(table.name(), table.version(), columnNames);
+    }
+}

@@ -1,0 +1,96 @@
+package dev.zaffre.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.broadcast.ImageDirectory;
+import dev.zaffre.broadcast.LiveWorker;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.coordinator.cluster.Membership;
+import dev.zaffre.coordinator.query.PreparedQuery;
+import dev.zaffre.coordinator.query.QueryEngine;
+import dev.zaffre.coordinator.scheduling.SchedulingSettings;
+import dev.zaffre.coordinator.scheduling.TaskPlacer;
+import dev.zaffre.dispatch.TaskHost;
+import dev.zaffre.lookup.LookupCatalog;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.QueryPlanner;
+import dev.zaffre.storage.CoordinatorStorage;
+import dev.zaffre.storage.TableSnapshot;
+import dev.zaffre.transport.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Plans SQL and runs it on the workers. */
+public final class DistributedEngine implements QueryEngine {
+    private final ExecutionServices services;
+    private final ClusterCatalog catalog;
+    private final QueryPlanner planner;
+
+    public DistributedEngine(
+            Transport transport,
+            TaskHost host,
+            Membership membership,
+            CoordinatorStorage storage,
+            LookupCatalog lookups,
+            Configuration configuration,
+            Metrics metrics) {
+        ImageDirectory images = new ImageDirectory(
+                transport, configuration, metrics, this::runInternalPlan, () -> listLiveWorkers(membership));
+        services = new ExecutionServices(
+                storage,
+                images,
+                new TaskPlacer(membership, configuration),
+                configuration.get(SchedulingSettings.FAN_IN),
+                new AttemptRunner(transport, host, membership, configuration),
+                new MemoryShortage());
+        catalog = new ClusterCatalog(lookups, images);
+        planner = new QueryPlanner(catalog, configuration);
+    }
+
+    /** Loads and compiles the planner, so that the first query does not wait for that. */
+    public void warmUp() {
+        planner.warmUp();
+    }
+
+    @Override
+    public PreparedQuery prepare(String sql) {
+        long submittedNanos = System.nanoTime();
+        TableSnapshot tables = services.storage().pinTables();
+        try {
+            return new DistributedQuery(
+                    catalog.planWith(tables, () -> planner.plan(sql)), tables, services, submittedNanos);
+        } catch (RuntimeException | Error e) {
+            tables.close();
+            throw e;
+        }
+    }
+
+    /** Runs the plan of an image build, which may outlive the query that asked for it. It has one column. */
+    private CompletableFuture<List<List<Object>>> runInternalPlan(QueryPlan plan) {
+        CompletableFuture<List<List<Object>>> rows = new CompletableFuture<>();
+        QueryScope scope = new QueryScope();
+        var _ = rows.whenComplete((_, _) -> scope.cancel());
+        TableSnapshot tables = services.storage().pinTables();
+        Thread.startVirtualThread(() -> {
+            try (tables) {
+                CollectingTarget target =
+                        new CollectingTarget(plan.getRoot().root().getOutputTypes());
+                new PlanExecution(plan, tables, services, scope).run(target);
+                rows.complete(target.getRows().stream()
+                        .map(row -> List.of(requireNonNull(row.getFirst())))
+                        .toList());
+            } catch (RuntimeException | Error e) {
+                rows.completeExceptionally(e);
+            }
+        });
+        return rows;
+    }
+
+    private static List<LiveWorker> listLiveWorkers(Membership membership) {
+        return membership.listPreferredWorkers().stream()
+                .map(worker -> new LiveWorker(
+                        worker.getId(), worker.getConnection().getPeer().incarnation(), worker.getAddress()))
+                .toList();
+    }
+}

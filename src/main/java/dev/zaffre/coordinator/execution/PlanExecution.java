@@ -1,0 +1,185 @@
+package dev.zaffre.coordinator.execution;
+
+import dev.zaffre.broadcast.ImageLease;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.scheduling.LayoutRequest;
+import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
+import dev.zaffre.coordinator.scheduling.TaskLayout;
+import dev.zaffre.coordinator.scheduling.TaskLayoutBuilder;
+import dev.zaffre.coordinator.scheduling.TaskPlacer.FileLocations;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.storage.Split;
+import dev.zaffre.storage.TableSnapshot;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one plan to its end, in as many attempts as that takes. It waits, so it runs on a virtual thread. */
+final class PlanExecution implements FileLocations {
+    /** A query that scans no more rows than this may use the memory that workers keep from large ones. */
+    private static final long SMALL_QUERY_ROW_COUNT = 5_000_000;
+
+    private final QueryPlan plan;
+    private final TableSnapshot tables;
+    private final ExecutionServices services;
+    private final QueryScope scope;
+    private final Map<Integer, List<Split>> splitsByFragment = new HashMap<>();
+    private final Map<Integer, List<List<Literal>>> samplesByFragment = new HashMap<>();
+    private final boolean small;
+    private final long createdNanos = System.nanoTime();
+    private @Nullable ImageLease imageLease;
+
+    PlanExecution(QueryPlan plan, TableSnapshot tables, ExecutionServices services, QueryScope scope) {
+        this.plan = plan;
+        this.tables = tables;
+        this.services = services;
+        this.scope = scope;
+        long rowCount = 0;
+        for (Fragment fragment : plan.fragments()) {
+            if (fragment.getSource() instanceof PlanNode.Scan scan) {
+                List<Split> splits = tables.listSplits(scan);
+                splitsByFragment.put(fragment.id(), splits);
+                rowCount += splits.stream().mapToLong(Split::rowCount).sum();
+            }
+        }
+        small = rowCount <= SMALL_QUERY_ROW_COUNT;
+    }
+
+    boolean isSmall() {
+        return small;
+    }
+
+    /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
+    void run(ResultTarget target) {
+        RetryPolicy retries = new RetryPolicy();
+        try {
+            while (!target.isComplete()) {
+                long startNanos = System.nanoTime();
+                try {
+                    scope.checkCancellation();
+                    sampleRanges();
+                    runAttempt(new LayoutRequest(plan, listRemainingSplits(target), samplesByFragment), target);
+                } catch (ZaffreException failure) {
+                    if (!target.isComplete()) {
+                        prepareRetry(failure, retries.getBackoff(failure, getTimeSince(startNanos)), target);
+                    }
+                }
+            }
+        } finally {
+            releaseImages();
+        }
+    }
+
+    @Override
+    public List<String> listHolders(long fileId) {
+        return services.storage().getHolders(fileId);
+    }
+
+    @Override
+    public String getFileName(long fileId) {
+        return tables.getFileName(fileId);
+    }
+
+    private void prepareRetry(ZaffreException failure, Duration backoff, ResultTarget target) {
+        boolean wasRejected = failure.getCode() == ErrorCode.BUSY;
+        if (!wasRejected && imageLease != null) {
+            // The lost worker may have held the only copy of an image.
+            services.images().invalidate(imageLease.getDescriptors().values());
+            releaseImages();
+        }
+        scope.countRetry();
+        target.prepareRetry();
+        if (wasRejected) {
+            services.memoryShortage().recordRejection(small, getTimeSince(createdNanos));
+        }
+        scope.sleep(backoff);
+    }
+
+    private void sampleRanges() {
+        for (Fragment fragment : plan.fragments()) {
+            if (fragment.output() instanceof Output.Range range && !samplesByFragment.containsKey(fragment.id())) {
+                LayoutRequest request = RangeSample.createRequest(
+                        fragment, range.order(), splitsByFragment.getOrDefault(fragment.id(), List.of()));
+                List<Type> keyTypes = request.plan().getRoot().root().getOutputTypes();
+                CollectingTarget sample = new CollectingTarget(keyTypes);
+                runAttempt(request, sample);
+                samplesByFragment.put(fragment.id(), RangeSample.toLiterals(keyTypes, sample.getRows()));
+            }
+        }
+    }
+
+    private void runAttempt(LayoutRequest request, ResultTarget target) {
+        ImageLease images = acquireImages();
+        TaskLayout layout = layOut(request);
+        int splitCount = request.splitsByFragment().values().stream()
+                .mapToInt(List::size)
+                .sum();
+        services.attempts()
+                .run(
+                        new AttemptRunner.Request(
+                                layout,
+                                images.getDescriptors(),
+                                small,
+                                context ->
+                                        new SplitCountCheck(target.openSink(context), splitCount, layout.mayEndEarly()),
+                                () -> target.isRetrySafe() && canAvoidSilentWorkers(request)),
+                        scope);
+    }
+
+    private TaskLayout layOut(LayoutRequest request) {
+        return new TaskLayoutBuilder(request, services.placer(), this, services.fanIn()).build();
+    }
+
+    private boolean canAvoidSilentWorkers(LayoutRequest request) {
+        try {
+            return layOut(request).hasOnlyHealthyWorkers();
+        } catch (ZaffreException e) {
+            return e instanceof RequiredWorkerLostException;
+        }
+    }
+
+    private Map<Integer, List<Split>> listRemainingSplits(ResultTarget target) {
+        Map<Integer, List<Split>> remainingSplits = new HashMap<>();
+        splitsByFragment.forEach((fragmentId, splits) -> remainingSplits.put(
+                fragmentId,
+                splits.stream().filter(split -> !target.hasAllRowsOf(split)).toList()));
+        return remainingSplits;
+    }
+
+    private ImageLease acquireImages() {
+        if (imageLease == null) {
+            long startNanos = System.nanoTime();
+            CompletableFuture<ImageLease> acquisition = services.images().acquire(plan.images());
+            try {
+                imageLease = scope.await(acquisition);
+            } catch (ZaffreException failure) {
+                acquisition.cancel(false);
+                var _ = acquisition.thenAccept(ImageLease::close);
+                // A build that took this long has made its own retries.
+                boolean isFinal = getTimeSince(startNanos).compareTo(RetryPolicy.MAX_OUTAGE) >= 0;
+                throw isFinal ? new FinalFailure(failure.getCode(), failure.getMessage()) : failure;
+            }
+        }
+        return imageLease;
+    }
+
+    private void releaseImages() {
+        if (imageLease != null) {
+            imageLease.close();
+            imageLease = null;
+        }
+    }
+
+    private static Duration getTimeSince(long startNanos) {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+}

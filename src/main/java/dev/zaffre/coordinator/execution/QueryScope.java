@@ -1,0 +1,68 @@
+package dev.zaffre.coordinator.execution;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The cancellation and the counters that all attempts of one query share. Its virtual thread waits only through it. */
+final class QueryScope {
+    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    private final AtomicInteger retryCount = new AtomicInteger();
+    private final AtomicLong workerCpuNanos = new AtomicLong();
+    private volatile CompletableFuture<?> releases = CompletableFuture.completedFuture(null);
+
+    void cancel() {
+        cancellation.complete(null);
+    }
+
+    /** Waits for {@code future}. It throws the future's failure, or CANCELLED. */
+    <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+        try {
+            if (!future.isDone()) {
+                CompletableFuture.anyOf(future, cancellation).join();
+            }
+            checkCancellation();
+            return future.join();
+        } catch (CompletionException e) {
+            throw ZaffreException.from(e);
+        }
+    }
+
+    void sleep(Duration duration) {
+        await(new CompletableFuture<Boolean>().completeOnTimeout(true, duration.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    void checkCancellation() {
+        if (cancellation.isDone()) {
+            throw new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled");
+        }
+    }
+
+    void countRetry() {
+        retryCount.incrementAndGet();
+    }
+
+    int getRetryCount() {
+        return retryCount.get();
+    }
+
+    /** Records an attempt's release, which gives the CPU time that its workers used. */
+    void addRelease(CompletableFuture<Long> release) {
+        releases = CompletableFuture.allOf(releases, release.thenAccept(workerCpuNanos::addAndGet));
+    }
+
+    /** Returns a future that completes when the workers have released every attempt so far, or are lost. */
+    CompletableFuture<?> getReleases() {
+        return releases;
+    }
+
+    long getWorkerCpuNanos() {
+        return workerCpuNanos.get();
+    }
+}

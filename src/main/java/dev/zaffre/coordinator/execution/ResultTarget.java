@@ -1,0 +1,25 @@
+package dev.zaffre.coordinator.execution;
+
+import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.storage.Split;
+
+/** Where the attempts of one plan, one after the other, put its result. */
+interface ResultTarget {
+    /** Opens the sink of an attempt's root task. */
+    FrameSink openSink(OperatorContext context);
+
+    /** Returns whether an attempt has written the whole result. */
+    boolean isComplete();
+
+    /** Prepares for another attempt, after the root task of the last one has ended. */
+    void prepareRetry();
+
+    /** Returns whether another attempt is very likely to succeed, so that it is better than waiting for a silent worker. */
+    boolean isRetrySafe();
+
+    /** Returns whether every row of {@code split} is in the result already. */
+    default boolean hasAllRowsOf(Split split) {
+        return false;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.zaffre.coordinator.execution;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, for the failures of one plan's attempts in turn, whether and when to try again. */
+final class RetryPolicy {
+    /** How long a query waits for a worker or a file to come back; a restart takes less. */
+    static final Duration MAX_OUTAGE = Duration.ofSeconds(12);
+    /** An attempt that ran this long shows that the cluster works, so its failure starts a new outage. */
+    private static final Duration HEALTHY_RUN_TIME = Duration.ofSeconds(15);
+
+    private static final int MIN_ATTEMPT_COUNT = 4;
+    private static final int MAX_CORRUPTION_COUNT = 3;
+    private static final long MAX_BACKOFF_MILLIS = 250;
+
+    private long outageStartNanos;
+    private int failureCount;
+    private int rejectionCount;
+    private int corruptionCount;
+    private @Nullable ZaffreException corruption;
+
+    /** Returns the time to wait before the next attempt, or throws the error of the query. */
+    Duration getBackoff(ZaffreException failure, Duration runTime) {
+        if (failure instanceof FinalFailure || failure instanceof RequiredWorkerLostException) {
+            throw failure;
+        }
+        return switch (failure.getCode()) {
+            case BUSY -> computeBackoff(++rejectionCount);
+            case DATA_CORRUPT -> handleCorruption(failure);
+            case DATA_UNAVAILABLE, WORKER_LOST -> handleOutage(failure, runTime);
+            default -> throw failure;
+        };
+    }
+
+    /** A worker withdraws a damaged copy before it reports it, so the next attempt reads a replica. */
+    private Duration handleCorruption(ZaffreException failure) {
+        corruption = failure;
+        if (++corruptionCount >= MAX_CORRUPTION_COUNT) {
+            throw failure;
+        }
+        return Duration.ZERO;
+    }
+
+    private Duration handleOutage(ZaffreException failure, Duration runTime) {
+        if (corruption != null && failure.getCode() == ErrorCode.DATA_UNAVAILABLE) {
+            throw corruption;
+        }
+        if (failureCount == 0 || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
+            outageStartNanos = System.nanoTime();
+            failureCount = 0;
+        }
+        if (++failureCount >= MIN_ATTEMPT_COUNT && System.nanoTime() - outageStartNanos > MAX_OUTAGE.toNanos()) {
+            throw failure;
+        }
+        return failureCount == 1 ? Duration.ZERO : computeBackoff(failureCount);
+    }
+
+    private static Duration computeBackoff(int count) {
+        long maxMillis = Math.min(MAX_BACKOFF_MILLIS, 2L << Math.min(count, 16));
+        return Duration.ofMillis(ThreadLocalRandom.current().nextLong(maxMillis / 2, maxMillis + 1));
+    }
+}

@@ -1,0 +1,25 @@
+package dev.zaffre.dispatch;
+
+import dev.zaffre.common.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Settings that coordinators and workers share. */
+public final class DispatchSettings {
+    public static final Setting<Integer> BATCH_SIZE = Setting.ofInteger(
+            "execution.batch_size", "The most rows that an operator handles at a time.", 1, 16_384, _ -> 4096);
+    public static final Setting<Duration> HEARTBEAT_INTERVAL = Setting.ofDuration(
+            "cluster.heartbeat_interval", "How often a worker reports to each coordinator.", "200ms");
+    public static final Setting<Duration> SUSPICION_TIMEOUT = Setting.ofDuration(
+            "cluster.suspicion_timeout",
+            "Silence after which a worker's queries move to replicas, where that is safe.",
+            "1s");
+    public static final Setting<Duration> LEASE_TIMEOUT = Setting.ofDuration(
+            "cluster.lease_timeout",
+            "Silence after which a coordinator and a worker drop each other and their shared queries.",
+            "10s");
+    public static final List<Setting<?>> ALL =
+            List.of(BATCH_SIZE, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT, LEASE_TIMEOUT);
+
+    private DispatchSettings() {}
+}

@@ -1,0 +1,87 @@
+package dev.zaffre.dispatch;
+
+import dev.zaffre.exchange.QueryExchanges;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.Task;
+import dev.zaffre.execution.TaskScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The tasks of one query attempt on this node. Its memory is freed as soon as the last of them ends. */
+public final class LocalAttempt {
+    private final FragmentContext fragment;
+    private final QueryExchanges exchanges;
+    private final List<PipelineAssembler> assemblers = new ArrayList<>();
+    private final List<Task> tasks = new ArrayList<>();
+    private final CompletableFuture<Void> end;
+
+    LocalAttempt(
+            FragmentContext fragment,
+            QueryExchanges exchanges,
+            List<TaskGroup> groups,
+            NodeBindings bindings,
+            TaskScheduler scheduler) {
+        this.fragment = fragment;
+        this.exchanges = exchanges;
+        try {
+            for (TaskGroup group : groups) {
+                PipelineAssembler assembler = new PipelineAssembler(group, fragment, exchanges, bindings);
+                assemblers.add(assembler);
+                assembler.createSharedFactories();
+                for (int taskIndex = 0; taskIndex < group.taskCount(); taskIndex++) {
+                    tasks.add(new Task(scheduler, fragment, assembler.assembleTask(taskIndex)));
+                }
+            }
+        } catch (RuntimeException e) {
+            releaseResources();
+            throw e;
+        }
+        end = CompletableFuture.allOf(tasks.stream().map(Task::getCompletion).toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null)
+                .thenRun(this::releaseResources);
+    }
+
+    /** Runs the tasks. When one fails, {@code onFailure} is called and the others are cancelled. */
+    public void start(Consumer<Throwable> onFailure) {
+        for (Task task : tasks) {
+            var _ = task.getCompletion().exceptionally(failure -> {
+                onFailure.accept(failure);
+                cancel();
+                return null;
+            });
+            task.wake();
+        }
+    }
+
+    public void cancel() {
+        tasks.forEach(Task::cancel);
+    }
+
+    /** Returns a future that completes when every task has ended, in any way, and the memory is free. */
+    public CompletableFuture<Void> getEnd() {
+        return end;
+    }
+
+    public long getCpuNanos() {
+        return fragment.cpuAccount().getUsedNanos();
+    }
+
+    long countActiveTasks() {
+        return tasks.stream().filter(task -> !task.getCompletion().isDone()).count();
+    }
+
+    void checkBackpressure() {
+        tasks.forEach(Task::checkBackpressure);
+    }
+
+    private void releaseResources() {
+        try {
+            exchanges.close();
+            assemblers.forEach(PipelineAssembler::close);
+        } finally {
+            fragment.memory().close();
+        }
+    }
+}

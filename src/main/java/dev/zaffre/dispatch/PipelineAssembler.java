@@ -1,0 +1,155 @@
+package dev.zaffre.dispatch;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.exchange.ExchangeSource;
+import dev.zaffre.exchange.ForwardOperator;
+import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.InboundStreams;
+import dev.zaffre.exchange.InputOrder;
+import dev.zaffre.exchange.OutputOperator;
+import dev.zaffre.exchange.Partitioner;
+import dev.zaffre.exchange.QueryExchanges;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.LimitOperator;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.SampleOperator;
+import dev.zaffre.execution.ValuesOperator;
+import dev.zaffre.execution.aggregate.AggregateFactory;
+import dev.zaffre.execution.expression.ExpandOperatorFactory;
+import dev.zaffre.execution.expression.ProjectOperatorFactory;
+import dev.zaffre.execution.sort.RangePartitioner;
+import dev.zaffre.execution.sort.SortFactory;
+import dev.zaffre.execution.sort.SortedMerge;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.scan.ScanFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the chain of a task group into the operators of each of its tasks. */
+final class PipelineAssembler {
+    private final TaskGroup group;
+    private final FragmentContext fragment;
+    private final QueryExchanges exchanges;
+    private final NodeBindings bindings;
+    private final PlanNode source;
+    /** The factories of all steps but a RemoteSource, which differs for each task. */
+    private final List<OperatorFactory> sharedFactories = new ArrayList<>();
+
+    private long reportedSplitCount;
+
+    PipelineAssembler(TaskGroup group, FragmentContext fragment, QueryExchanges exchanges, NodeBindings bindings) {
+        this.group = group;
+        this.fragment = fragment;
+        this.exchanges = exchanges;
+        this.bindings = bindings;
+        source = group.root().listSteps().getFirst();
+    }
+
+    /** Creates the state that the tasks share. {@link #close} releases it, also if this throws. */
+    void createSharedFactories() {
+        for (PlanNode step : group.root().listSteps()) {
+            if (!(step instanceof PlanNode.RemoteSource)) {
+                sharedFactories.add(createFactory(step));
+            }
+        }
+    }
+
+    /** Returns the factories of task {@code taskIndex}, from its source to its sink. */
+    List<OperatorFactory> assembleTask(int taskIndex) {
+        List<OperatorFactory> factories = new ArrayList<>(sharedFactories);
+        LongSupplier splitCount = this::takeCompletedSplitCount;
+        if (source instanceof PlanNode.RemoteSource) {
+            InboundStreams streams = exchanges.openInput(
+                    group.firstTaskId() + taskIndex, group.input().streamCount(), fragment.memory());
+            if (group.forwardsFrames()) {
+                return List.of(context -> new ForwardOperator(
+                        streams,
+                        group.input().order(),
+                        openSinks(taskIndex, context).getFirst()));
+            }
+            factories.addFirst(context -> createExchangeSource(streams, context));
+            splitCount = streams::getSplitCount;
+        }
+        factories.add(createOutputFactory(taskIndex, splitCount));
+        return factories;
+    }
+
+    void close() {
+        sharedFactories.forEach(OperatorFactory::close);
+    }
+
+    private OperatorFactory createFactory(PlanNode step) {
+        return switch (step) {
+            case PlanNode.Values values -> context -> new ValuesOperator(values, context);
+            case PlanNode.Project project -> new ProjectOperatorFactory(project);
+            case PlanNode.Expand expand -> new ExpandOperatorFactory(expand);
+            case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);
+            case PlanNode.Sort sort -> new SortFactory(sort);
+            case PlanNode.Limit limit -> _ -> new LimitOperator(limit);
+            case PlanNode.Sample sample -> context -> new SampleOperator(sample, context);
+            default -> bindings.createDataStep(step, group, fragment);
+        };
+    }
+
+    private Operator createExchangeSource(InboundStreams streams, OperatorContext context) {
+        List<Type> types = source.getOutputTypes();
+        TaskGroup.Input input = group.input();
+        if (input.order() != InputOrder.MERGED) {
+            return new ExchangeSource(streams.openAll(input.order()), types, context);
+        }
+        List<ExchangeSource> sources = IntStream.range(0, input.streamCount())
+                .mapToObj(inputIndex -> new ExchangeSource(streams.openOne(inputIndex), types, context))
+                .toList();
+        return new SortedMerge(sources, types, input.mergeOrder(), context);
+    }
+
+    private OperatorFactory createOutputFactory(int taskIndex, LongSupplier splitCount) {
+        return context -> {
+            List<FrameSink> sinks = openSinks(taskIndex, context);
+            Partitioner partitioner = createPartitioner(sinks.size(), context);
+            return new OutputOperator(
+                    group.root().getOutputTypes(),
+                    sinks,
+                    partitioner,
+                    group.route().hashesRows(),
+                    splitCount,
+                    context);
+        };
+    }
+
+    private List<FrameSink> openSinks(int taskIndex, OperatorContext context) {
+        return bindings.openSinks(group, taskIndex, exchanges, context);
+    }
+
+    private @Nullable Partitioner createPartitioner(int sinkCount, OperatorContext context) {
+        if (sinkCount == 1) {
+            return null;
+        }
+        return switch (group.route().output()) {
+            case Output.Hash hash -> Partitioner.byHash(hash.keys(), sinkCount, context.getBatchSize());
+            case Output.Range range ->
+                new RangePartitioner(
+                        group.root().getOutputTypes(),
+                        range.order(),
+                        group.route().rangeBounds(),
+                        context.getMemory())::assignPartitions;
+            default -> throw new IllegalArgumentException(group.route().output() + " has " + sinkCount + " consumers");
+        };
+    }
+
+    /** Returns the completed splits that no other task of the group has reported. */
+    private synchronized long takeCompletedSplitCount() {
+        if (!(sharedFactories.getFirst() instanceof ScanFactory scan)) {
+            return 0;
+        }
+        long count = scan.getCompletedSplitCount() - reportedSplitCount;
+        reportedSplitCount += count;
+        return count;
+    }
+}

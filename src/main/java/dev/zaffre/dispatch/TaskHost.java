@@ -1,0 +1,101 @@
+package dev.zaffre.dispatch;
+
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.exchange.ExchangeService;
+import dev.zaffre.execution.CpuAccount;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.TaskScheduler;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** The threads, memory and streams with which a node runs tasks. */
+public final class TaskHost implements AutoCloseable {
+    private static final int MIN_IO_THREAD_COUNT = 4;
+    private static final int IDLE_SECONDS_BEFORE_TRIM = 30;
+
+    private final MemoryPool pool;
+    private final TaskScheduler scheduler;
+    private final ExchangeService exchanges;
+    private final ExecutorService ioExecutor;
+    private final Path spillDirectory;
+    private final int batchSize;
+    private final Set<LocalAttempt> attempts = ConcurrentHashMap.newKeySet();
+    private volatile long lastStartNanos = System.nanoTime();
+
+    public TaskHost(NodeOptions options, Transport transport, MemoryPool pool, int threadCount, Metrics metrics) {
+        this.pool = pool;
+        batchSize = options.configuration().get(DispatchSettings.BATCH_SIZE);
+        spillDirectory = createEmptyDirectory(options.directory().resolve("spill"));
+        scheduler = new TaskScheduler(threadCount);
+        exchanges = new ExchangeService(transport);
+        ioExecutor = Executors.newFixedThreadPool(
+                Math.max(MIN_IO_THREAD_COUNT, threadCount),
+                Thread.ofPlatform().name("query-io-", 0).daemon().factory());
+        metrics.registerGauge(
+                "zaffre_active_tasks",
+                "Tasks of any query, running or blocked.",
+                () -> attempts.stream()
+                        .mapToLong(LocalAttempt::countActiveTasks)
+                        .sum());
+        var _ = transport.getScheduler().scheduleWithFixedDelay(this::reclaimMemory, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Creates the tasks of {@code groups}. The caller starts or cancels them. */
+    public LocalAttempt createAttempt(String attemptId, List<TaskGroup> groups, NodeBindings bindings) {
+        lastStartNanos = System.nanoTime();
+        FragmentContext fragment = new FragmentContext(
+                attemptId, batchSize, pool.createContext(), new CpuAccount(), ioExecutor, spillDirectory);
+        LocalAttempt attempt = new LocalAttempt(fragment, exchanges.openQuery(attemptId), groups, bindings, scheduler);
+        attempts.add(attempt);
+        var _ = attempt.getEnd().whenComplete((_, _) -> attempts.remove(attempt));
+        return attempt;
+    }
+
+    /** Drops the frames that have arrived, and that still arrive, for an attempt that will not start here. */
+    public void discardFrames(String attemptId) {
+        exchanges.openQuery(attemptId).close();
+    }
+
+    /** Cancels every task, and waits until it has ended. */
+    @Override
+    public void close() {
+        attempts.forEach(LocalAttempt::cancel);
+        CompletableFuture.allOf(attempts.stream().map(LocalAttempt::getEnd).toArray(CompletableFuture[]::new))
+                .join();
+        scheduler.close();
+        ioExecutor.shutdown();
+        pool.trim();
+    }
+
+    private void reclaimMemory() {
+        attempts.forEach(LocalAttempt::checkBackpressure);
+        if (System.nanoTime() - lastStartNanos > TimeUnit.SECONDS.toNanos(IDLE_SECONDS_BEFORE_TRIM)) {
+            ioExecutor.execute(pool::trim);
+        }
+    }
+
+    /** Removes the files that an earlier process left. */
+    private static Path createEmptyDirectory(Path directory) {
+        try (DirectoryStream<Path> staleFiles = Files.newDirectoryStream(Files.createDirectories(directory))) {
+            for (Path staleFile : staleFiles) {
+                Files.delete(staleFile);
+            }
+            return directory;
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot prepare the spill directory " + directory, e);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package dev.zaffre.worker;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.dispatch.ControlMessages;
+import dev.zaffre.dispatch.ControlMessages.Heartbeat;
+import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.dispatch.DispatchSettings;
+import dev.zaffre.storage.WorkerStorage;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a worker joined to one coordinator: it sends heartbeats, and joins again after any failure. */
+final class CoordinatorLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLink.class);
+
+    private final NodeAddress address;
+    private final Transport transport;
+    private final WorkerStorage storage;
+    private final MemoryAdmission admission;
+    private final Join join;
+    private final Duration interval;
+    private final Duration leaseTimeout;
+    private volatile @Nullable Connection joinedConnection;
+    private volatile String lastFailureMessage = "";
+
+    CoordinatorLink(
+            NodeAddress address,
+            Transport transport,
+            WorkerStorage storage,
+            MemoryAdmission admission,
+            Join join,
+            Configuration configuration) {
+        this.address = address;
+        this.transport = transport;
+        this.storage = storage;
+        this.admission = admission;
+        this.join = join;
+        interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
+        leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
+    }
+
+    /** Runs until the transport closes. */
+    void start() {
+        Connection connection = transport.connect(address);
+        CompletableFuture<?> exchange = connection.equals(joinedConnection)
+                ? connection.call(ControlMessages.HEARTBEAT, new Heartbeat(admission.isCrowded()), leaseTimeout)
+                : joinCoordinator(connection);
+        var _ = exchange.whenComplete((_, failure) -> {
+            if (failure != null) {
+                dropConnection(connection, ZaffreException.from(failure).getMessage());
+            }
+            var _ = transport.getScheduler().schedule(this::start, interval.toNanos(), TimeUnit.NANOSECONDS);
+        });
+    }
+
+    boolean isJoined() {
+        Connection connection = joinedConnection;
+        return connection != null && connection.isOpen();
+    }
+
+    /** The coordinator learns which files the worker holds before it may send work. */
+    private CompletableFuture<?> joinCoordinator(Connection connection) {
+        return storage.connect(connection)
+                .thenCompose(_ -> connection.call(ControlMessages.JOIN, join, leaseTimeout))
+                .thenRun(() -> {
+                    joinedConnection = connection;
+                    lastFailureMessage = "";
+                    LOGGER.info("Joined the coordinator {}", connection);
+                });
+    }
+
+    private void dropConnection(Connection connection, String message) {
+        connection.close(message);
+        if (!message.equals(lastFailureMessage)) {
+            lastFailureMessage = message;
+            LOGGER.warn("Not joined to the coordinator at {}: {}", address, message);
+        }
+    }
+}

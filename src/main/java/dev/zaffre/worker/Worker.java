@@ -1,0 +1,102 @@
+package dev.zaffre.worker;
+
+import dev.zaffre.broadcast.ImageStore;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.Node;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.dispatch.DispatchSettings;
+import dev.zaffre.dispatch.TaskHost;
+import dev.zaffre.exchange.PeerMonitor;
+import dev.zaffre.lookup.LookupService;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.storage.WorkerStorage;
+import dev.zaffre.transport.HttpServer;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+
+/** A node that holds data files and runs tasks for any coordinator. */
+public final class Worker implements Node {
+    private static final double COLUMN_CACHE_SHARE = 0.5;
+    private static final double IMAGE_CACHE_SHARE = 0.35;
+    private static final double LOOKUP_CACHE_SHARE = 0.15;
+
+    private final Transport transport;
+    private final TaskHost host;
+    private final DataServices services;
+    private final HttpServer httpServer;
+
+    public Worker(NodeOptions options) {
+        Configuration configuration = options.configuration();
+        Metrics metrics = new Metrics();
+        transport = new Transport(options, metrics);
+        int threadCount = configuration.get(WorkerSettings.THREADS);
+        MemoryPool queryPool =
+                new MemoryPool(WorkerSettings.MEMORY_LIMIT.key(), configuration.get(WorkerSettings.MEMORY_LIMIT));
+        host = new TaskHost(options, transport, queryPool, threadCount, metrics);
+        services = createDataServices(options, transport, queryPool, metrics);
+
+        MemoryAdmission admission = new MemoryAdmission(queryPool);
+        // The coordinator's detector goes first, because it knows whether moving a query is safe.
+        Duration peerTimeout =
+                configuration.get(DispatchSettings.SUSPICION_TIMEOUT).multipliedBy(2);
+        new AttemptRegistry(transport, host, services, admission, new PeerMonitor(transport, peerTimeout))
+                .registerHandlers();
+        transport.start();
+
+        Join join = new Join(transport.getAddress(), threadCount, queryPool.getLimit());
+        WorkerStorage storage = services.storage();
+        List<CoordinatorLink> links = options.coordinators().stream()
+                .map(address -> new CoordinatorLink(address, transport, storage, admission, join, configuration))
+                .toList();
+        httpServer = new HttpServer(
+                options,
+                metrics,
+                () -> storage.whenCaughtUp().isDone() && links.stream().anyMatch(CoordinatorLink::isJoined));
+        links.forEach(CoordinatorLink::start);
+    }
+
+    @Override
+    public NodeAddress getRpcAddress() {
+        return transport.getAddress();
+    }
+
+    @Override
+    public String getHttpUrl() {
+        return httpServer.getUrl();
+    }
+
+    @Override
+    public void close() {
+        httpServer.close();
+        transport.close();
+        host.close();
+        services.lookups().close();
+        services.images().close();
+        services.storage().close();
+    }
+
+    private static DataServices createDataServices(
+            NodeOptions options, Transport transport, MemoryPool queryPool, Metrics metrics) {
+        Configuration configuration = options.configuration();
+        String limitName = WorkerSettings.CACHE_LIMIT.key();
+        long cacheLimit = configuration.get(WorkerSettings.CACHE_LIMIT);
+        MemoryPool columnPool = new MemoryPool(limitName, (long) (cacheLimit * COLUMN_CACHE_SHARE));
+        MemoryPool lookupPool = new MemoryPool(limitName, (long) (cacheLimit * LOOKUP_CACHE_SHARE));
+        ImageStore images =
+                new ImageStore(transport, options.directory().resolve("images"), configuration, metrics, (long)
+                        (cacheLimit * IMAGE_CACHE_SHARE));
+        metrics.registerGauge("zaffre_query_memory_bytes", "Memory held for queries.", queryPool::getUsedBytes);
+        metrics.registerGauge(
+                "zaffre_cache_bytes",
+                "Memory of the column, image and lookup caches.",
+                () -> columnPool.getUsedBytes() + images.getCachedBytes() + lookupPool.getUsedBytes());
+        return new DataServices(
+                new WorkerStorage(options, transport, columnPool, metrics),
+                images,
+                new LookupService(transport, configuration, metrics, lookupPool));
+    }
+}

@@ -1,0 +1,26 @@
+package dev.zaffre.worker;
+
+import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.Setting;
+import java.util.List;
+
+/** The resources of a worker. */
+public final class WorkerSettings {
+    public static final Setting<Integer> THREADS = Setting.ofInteger(
+            "worker.threads",
+            "Threads that run tasks. Default: node.cpu_count.",
+            1,
+            4096,
+            configuration -> configuration.get(NodeSettings.CPU_COUNT));
+    public static final Setting<Long> MEMORY_LIMIT = Setting.ofSize(
+            "worker.memory_limit",
+            "Memory for all queries; sorts and aggregations spill before it is full. Default: 30% of node.memory.",
+            configuration -> configuration.get(NodeSettings.MEMORY) / 10 * 3);
+    public static final Setting<Long> CACHE_LIMIT = Setting.ofSize(
+            "worker.cache_limit",
+            "Memory for the caches of columns, broadcast images and lookups together. Default: 40% of node.memory.",
+            configuration -> configuration.get(NodeSettings.MEMORY) / 10 * 4);
+    public static final List<Setting<?>> ALL = List.of(THREADS, MEMORY_LIMIT, CACHE_LIMIT);
+
+    private WorkerSettings() {}
+}

@@ -1,0 +1,169 @@
+package dev.zaffre.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.bench.data.DatasetGenerator;
+import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.data.Shard;
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryRequest;
+import dev.zaffre.client.QueryStatus;
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Loses workers at known points of a query's life. A small spool keeps the query running until the client reads on. */
+class RecoveryTest {
+    private static final String EXPORT = """
+            SELECT s.sale_id, s.sale_time, p.sku, p.category, c.segment, s.amount
+            FROM sales s JOIN product p ON s.product_id = p.product_id
+            LEFT JOIN customer_profile c ON s.customer_id = c.customer_id
+            """;
+    private static final Map<String, String> SMALL_SPOOL =
+            Map.of("spool.memory_limit", "2MB", "spool.disk_limit", "2MB");
+
+    @TempDir
+    static Path dataDirectory;
+
+    @TempDir
+    Path stateDirectory;
+
+    private TestCluster cluster;
+    private ZaffreClient client;
+
+    @BeforeAll
+    static void generateData() throws IOException {
+        new DatasetGenerator(new DatasetSpec(11, 600_000, 5_000, 20_000), Shard.WHOLE).generate(dataDirectory, 2);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"''|merge", "ORDER BY s.amount DESC, s.sale_id|merge", "ORDER BY s.amount DESC, s.sale_id|range"})
+    void aPartlyDeliveredExportContinuesOnReplicas(String orderBy, String sortStrategy) throws IOException {
+        startCluster(Map.of(
+                "spool.memory_limit",
+                "2MB",
+                "spool.disk_limit",
+                "2MB",
+                "sort.strategy",
+                sortStrategy,
+                "exchange.fan_in",
+                "2"));
+        List<String> expected = QueryRows.fetchAll(client, EXPORT + orderBy);
+
+        List<String> actual = new ArrayList<>();
+        try (Query query = client.submit(QueryRequest.of(EXPORT + orderBy))) {
+            for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
+                QueryRows.appendPage(query, actual, 7_777);
+                cluster.stopNode("worker-" + workerIndex);
+                QueryRows.appendPage(query, actual, 7_777);
+                cluster.startWorker("worker-" + workerIndex);
+            }
+            QueryRows.appendRemainingPages(query, actual);
+            assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
+                    .isPositive();
+        }
+        if (orderBy.isEmpty()) {
+            expected.sort(null);
+            actual.sort(null);
+        }
+        assertThat(actual.equals(expected))
+                .as("%d rows, expected %d", actual.size(), expected.size())
+                .isTrue();
+        waitUntilWorkersAreIdle();
+    }
+
+    @Test
+    void aSpooledResultOutlivesEveryWorkerAndTheLookupStore() throws IOException {
+        startCluster(Map.of());
+        long rowCount = Long.parseLong(QueryRows.fetchAll(client, "SELECT count(*) FROM (" + EXPORT + ")")
+                .getFirst()
+                .replaceAll("\\D", ""));
+        try (Query query = client.submit(QueryRequest.of(EXPORT))) {
+            TestCluster.waitUntil("the query is spooled", () -> fetchState(query) == QueryStatus.State.SPOOLED);
+            waitUntilWorkersAreIdle();
+            List.of("worker-0", "worker-1", "worker-2", "lookup-simulator-0").forEach(cluster::stopNode);
+
+            List<String> rows = new ArrayList<>();
+            QueryRows.appendRemainingPages(query, rows);
+            assertThat(rows.stream().distinct().count()).isEqualTo(rows.size()).isEqualTo(rowCount);
+        }
+    }
+
+    @Test
+    void losingEveryCopyOfAFileIsAnErrorThatNamesIt() throws IOException {
+        startCluster(SMALL_SPOOL);
+        try (Query query = client.submit(QueryRequest.of("SELECT * FROM sales"))) {
+            List<String> rows = new ArrayList<>();
+            QueryRows.appendPage(query, rows, 100);
+            cluster.stopNode("worker-0");
+            cluster.stopNode("worker-1");
+
+            assertThatThrownBy(() -> QueryRows.appendRemainingPages(query, rows))
+                    .isInstanceOfSatisfying(
+                            ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_UNAVAILABLE))
+                    .hasMessageContaining(".parquet");
+        }
+    }
+
+    @Test
+    void workersAreReleasedByALimitByCancellationAndByTheLossOfTheCoordinator() throws IOException {
+        startCluster(SMALL_SPOOL);
+        try (Query limited = client.submit(QueryRequest.of(EXPORT + "LIMIT 10"))) {
+            TestCluster.waitUntil("the query is spooled", () -> fetchState(limited) == QueryStatus.State.SPOOLED);
+            waitUntilWorkersAreIdle();
+        }
+        try (Query cancelled = client.submit(QueryRequest.of(EXPORT))) {
+            QueryRows.appendPage(cancelled, new ArrayList<>(), 1);
+            assertThat(cluster.sumMetric("zaffre_active_tasks")).isPositive();
+        }
+        waitUntilWorkersAreIdle();
+
+        QueryRows.appendPage(client.submit(QueryRequest.of(EXPORT)), new ArrayList<>(), 1);
+        cluster.stopNode(TestCluster.COORDINATOR);
+        waitUntilWorkersAreIdle();
+    }
+
+    private void startCluster(Map<String, String> settings) {
+        cluster =
+                TestCluster.start(dataDirectory, stateDirectory, 3, List.of("customer_profile:customer_id"), settings);
+        client = new ZaffreClient(List.of(URI.create(cluster.getUrl())));
+    }
+
+    private void waitUntilWorkersAreIdle() {
+        TestCluster.waitUntil(
+                "workers hold no task and no query memory",
+                () -> cluster.sumMetric("zaffre_active_tasks") + cluster.sumMetric("zaffre_query_memory_bytes") == 0);
+    }
+
+    private static QueryStatus.State fetchState(Query query) {
+        try {
+            return query.fetchStatus().state();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

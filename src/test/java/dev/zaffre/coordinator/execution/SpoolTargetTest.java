@@ -1,0 +1,197 @@
+package dev.zaffre.coordinator.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchDecoder;
+import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.FrameTag;
+import dev.zaffre.exchange.RowHasher;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.spool.ResultWriter;
+import dev.zaffre.storage.Split;
+import dev.zaffre.testing.OperatorHarness;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.lifecycle.AfterTry;
+import net.jqwik.api.lifecycle.BeforeTry;
+
+class SpoolTargetTest {
+    private static final List<Type> TYPES = List.of(Type.BIGINT);
+    private static final int SPLIT_COUNT = 6;
+    private static final int ROWS_PER_SPLIT = 50;
+
+    private OperatorHarness harness;
+    private MemoryContext memory;
+    private RecordingWriter writer;
+
+    @BeforeTry
+    void createWriter() {
+        harness = new OperatorHarness(64);
+        memory = harness.getFragment().memory();
+        writer = new RecordingWriter();
+    }
+
+    @AfterTry
+    void closeHarness() {
+        harness.close();
+    }
+
+    @Property(tries = 200, seed = "5")
+    void interruptedAttemptsSpoolEachRowOnce(@ForAll long seed) {
+        Random random = new Random(seed);
+        SpoolTarget target = new SpoolTarget(createPlan(false), writer);
+        while (!target.isComplete()) {
+            runSplitAttempt(target, random);
+            writer.hasDelivered |= random.nextBoolean();
+            if (!target.isComplete()) {
+                target.prepareRetry();
+            }
+        }
+        assertThat(writer.values).containsExactlyInAnyOrderElementsOf(listValues(0, SPLIT_COUNT * ROWS_PER_SPLIT));
+    }
+
+    @Example
+    void anOrderedResultResumesWithinAFrameAlthoughTiesMoved() {
+        FrameSink sink = resumeAfter(List.of(1L, 2L, 3L));
+        writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 1L, 3L, 4L), false);
+        sink.finish(0);
+        assertThat(writer.values).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Example
+    void differentRowsFailTheQuery() {
+        FrameSink sink = resumeAfter(List.of(1L, 2L, 3L));
+        assertThatThrownBy(() -> writeFrame(sink, Batch.NO_SOURCE, List.of(1L, 2L, 4L, 3L), false))
+                .isInstanceOf(FinalFailure.class);
+        assertThat(writer.values).containsExactly(1L, 2L, 3L);
+    }
+
+    @Example
+    void aShorterResultFailsTheQuery() {
+        FrameSink sink = resumeAfter(List.of(1L, 2L, 3L));
+        writeFrame(sink, Batch.NO_SOURCE, List.of(1L, 2L), false);
+        assertThatThrownBy(() -> sink.finish(0)).isInstanceOf(FinalFailure.class);
+        assertThat(writer.finished).isFalse();
+    }
+
+    @Example
+    void aMissingSplitNeverEndsTheResult() {
+        FrameSink sink = new SplitCountCheck(openSink(new SpoolTarget(createPlan(false), writer)), 3, false);
+        assertThatThrownBy(() -> sink.finish(2)).hasMessageContaining("2 splits, expected 3");
+        assertThat(writer.finished).isFalse();
+    }
+
+    private FrameSink resumeAfter(List<Long> deliveredValues) {
+        SpoolTarget target = new SpoolTarget(createPlan(true), writer);
+        writeFrame(openSink(target), Batch.NO_SOURCE, deliveredValues, false);
+        writer.hasDelivered = true;
+        target.prepareRetry();
+        return openSink(target);
+    }
+
+    /** Writes frames of random sizes from the unfinished splits in random order, and may stop at any point. */
+    private void runSplitAttempt(SpoolTarget target, Random random) {
+        FrameSink sink = openSink(target);
+        List<int[]> cursors = new ArrayList<>();
+        for (int splitId = 0; splitId < SPLIT_COUNT; splitId++) {
+            if (!target.hasAllRowsOf(new Split(splitId, 0, 0, ROWS_PER_SPLIT, 0))) {
+                cursors.add(new int[] {splitId, 0});
+            }
+        }
+        while (!cursors.isEmpty()) {
+            if (random.nextInt(12) == 0) {
+                return;
+            }
+            int[] cursor = cursors.get(random.nextInt(cursors.size()));
+            int count = 1 + random.nextInt(ROWS_PER_SPLIT - cursor[1]);
+            List<Long> values = listValues(cursor[0] * ROWS_PER_SPLIT + cursor[1], count);
+            cursor[1] += count;
+            writeFrame(sink, cursor[0], values, cursor[1] == ROWS_PER_SPLIT && random.nextBoolean());
+            cursors.removeIf(candidate -> candidate[1] == ROWS_PER_SPLIT);
+        }
+        sink.finish(0);
+    }
+
+    private FrameSink openSink(SpoolTarget target) {
+        return target.openSink(new OperatorContext(harness.getFragment()));
+    }
+
+    private void writeFrame(FrameSink sink, int sourceId, List<Long> values, boolean endsSource) {
+        Batch batch = harness.createBatch(TYPES, values.stream().map(List::of).toList());
+        Buffer frame = memory.allocate(BatchEncoder.getMaxEncodedSize(batch));
+        int size = new BatchEncoder(memory).encode(batch, frame);
+        sink.write(
+                frame.slice(0, size),
+                new FrameTag(sourceId, values.size(), new RowHasher().sumHashes(batch), endsSource));
+    }
+
+    private static List<Long> listValues(long first, int count) {
+        return LongStream.range(first, first + count).boxed().toList();
+    }
+
+    private static QueryPlan createPlan(boolean ordered) {
+        List<Column> columns = List.of(new Column("value", Type.BIGINT));
+        PlanNode scan = new PlanNode.Scan("t", "1", columns, null, List.of(0));
+        Output gather = new Output.Gather(null);
+        List<Fragment> fragments = List.of(
+                new Fragment(0, scan, Placement.SOURCE, ordered ? new Output.Merge(List.of()) : gather, 0, null),
+                new Fragment(1, new PlanNode.RemoteSource(List.of(0), TYPES), Placement.ROOT, gather, 0, null));
+        return new QueryPlan(columns, List.of(), fragments, ordered, 0, 8);
+    }
+
+    private final class RecordingWriter implements ResultWriter {
+        final List<Long> values = new ArrayList<>();
+        boolean hasDelivered;
+        boolean finished;
+
+        @Override
+        public void append(Buffer frame) {
+            Batch batch = new BatchDecoder(TYPES, memory).decode(frame);
+            for (int row = 0; row < batch.rowCount(); row++) {
+                values.add(batch.getColumn(0).getLong(row));
+            }
+        }
+
+        @Override
+        public CompletableFuture<?> getBlocker() {
+            return null;
+        }
+
+        @Override
+        public void finish() {
+            finished = true;
+        }
+
+        @Override
+        public void fail(ZaffreException failure) {
+            throw failure;
+        }
+
+        @Override
+        public boolean tryReset() {
+            if (!hasDelivered) {
+                values.clear();
+            }
+            return !hasDelivered;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package dev.zaffre.testing;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Node;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.coordinator.Coordinator;
+import dev.zaffre.simulator.LookupSimulator;
+import dev.zaffre.storage.LocalImport;
+import dev.zaffre.worker.Worker;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** A coordinator, workers and a lookup simulator in this process, on real sockets. */
+public final class TestCluster implements AutoCloseable {
+    public static final String COORDINATOR = "coordinator-0";
+
+    private static final String SIMULATOR = "lookup-simulator-0";
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    private final Path stateDirectory;
+    private final Map<String, String> settings = new HashMap<>(Map.of("node.cpu_count", "2", "node.memory", "2GB"));
+    private final SequencedMap<String, Node> nodes = new LinkedHashMap<>();
+
+    private TestCluster(Path stateDirectory) {
+        this.stateDirectory = stateDirectory;
+    }
+
+    /** Starts a cluster with two replicas of each file; {@code lookupTables} are given as NAME:KEY_COLUMN. */
+    public static TestCluster start(
+            Path dataDirectory,
+            Path stateDirectory,
+            int workerCount,
+            List<String> lookupTables,
+            Map<String, String> settings) {
+        TestCluster cluster = new TestCluster(stateDirectory);
+        cluster.settings.put("coordinator.minimum_workers", String.valueOf(workerCount));
+        cluster.settings.putAll(settings);
+        Map<String, Path> workerDirectories = new LinkedHashMap<>();
+        for (int index = 0; index < workerCount; index++) {
+            workerDirectories.put("worker-" + index, cluster.getDirectory("worker-" + index));
+        }
+        new LocalImport(workerDirectories, List.of(cluster.getDirectory(COORDINATOR)), Math.min(2, workerCount))
+                .importTables(
+                        dataDirectory,
+                        lookupTables.stream()
+                                .map(spec -> spec.split(":", -1)[0])
+                                .collect(Collectors.toSet()));
+        if (!lookupTables.isEmpty()) {
+            Node simulator =
+                    new LookupSimulator(cluster.createOptions(SIMULATOR, List.of()), dataDirectory, lookupTables, 0, 1);
+            cluster.nodes.put(SIMULATOR, simulator);
+            cluster.settings.put("lookup.endpoints", simulator.getRpcAddress().toString());
+        }
+        cluster.nodes.put(COORDINATOR, new Coordinator(cluster.createOptions(COORDINATOR, List.of())));
+        workerDirectories.keySet().forEach(cluster::createWorker);
+        cluster.nodes.keySet().forEach(cluster::waitUntilHealthy);
+        return cluster;
+    }
+
+    public static void waitUntil(String description, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadlineNanos) {
+                throw new AssertionError("Timed out waiting until " + description);
+            }
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    public String getUrl() {
+        return nodes.get(COORDINATOR).getHttpUrl();
+    }
+
+    public Path getDirectory(String nodeId) {
+        try {
+            return Files.createDirectories(stateDirectory.resolve(nodeId));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the sum of a metric over the running nodes that export it. */
+    public long sumMetric(String name) {
+        return nodes.keySet().stream()
+                .flatMap(nodeId -> fetchText(nodeId, "/metrics").lines())
+                .filter(line -> line.startsWith(name + " "))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length() + 1)))
+                .sum();
+    }
+
+    /** Closes a node's sockets without telling its peers. */
+    public void stopNode(String nodeId) {
+        nodes.remove(nodeId).close();
+    }
+
+    public void startWorker(String nodeId) {
+        createWorker(nodeId);
+        waitUntilHealthy(nodeId);
+    }
+
+    @Override
+    public void close() {
+        nodes.reversed().values().forEach(Node::close);
+    }
+
+    private void createWorker(String nodeId) {
+        nodes.put(
+                nodeId,
+                new Worker(createOptions(nodeId, List.of(nodes.get(COORDINATOR).getRpcAddress()))));
+    }
+
+    private NodeOptions createOptions(String nodeId, List<NodeAddress> coordinators) {
+        return new NodeOptions(
+                nodeId,
+                getDirectory(nodeId),
+                "127.0.0.1",
+                "127.0.0.1",
+                0,
+                0,
+                null,
+                coordinators,
+                new Configuration(settings));
+    }
+
+    private void waitUntilHealthy(String nodeId) {
+        waitUntil(nodeId + " is healthy", () -> {
+            try {
+                return !fetchText(nodeId, "/health").isEmpty();
+            } catch (UncheckedIOException _) {
+                return false;
+            }
+        });
+    }
+
+    private String fetchText(String nodeId, String path) {
+        try (InputStream body =
+                URI.create(nodes.get(nodeId).getHttpUrl() + path).toURL().openStream()) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
