@@ -51,7 +51,7 @@ public final class Packing {
         long source = bitmap + (firstBit >>> 3);
         int shift = firstBit & 7;
         for (int index = 0; index < count; index += 8) {
-            long bits = (NativeMemory.getShort(source + (index >>> 3)) >>> shift) & 0xFF;
+            int bits = (NativeMemory.getShort(source + (index >>> 3)) >>> shift) & 0xFF;
             long selectedBits = (bits * LOW_BITS) & 0x8040201008040201L;
             NativeMemory.setLong(flags + index, ((selectedBits + 0x7F7F7F7F7F7F7F7FL) >>> 7) & LOW_BITS);
         }

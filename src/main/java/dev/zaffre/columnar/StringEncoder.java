@@ -6,6 +6,13 @@ import dev.zaffre.memory.NativeMemory;
 
 /** Writes the {@code strings} and {@code dictionary} forms of {@link FrameFormat}. */
 final class StringEncoder {
+    /** Flat strings become a dictionary if they have at most this many values, so that a code takes one byte. */
+    private static final int MAX_DETECTED_ENTRY_COUNT = 256;
+
+    private static final int MIN_ROWS_PER_DETECTED_ENTRY = 4;
+    private static final int SLOT_COUNT = 16 * MAX_DETECTED_ENTRY_COUNT;
+    private static final int TOO_MANY_ENTRIES = -1;
+
     private final MemoryContext memory;
     /** One long for each row: frame-local codes, then lengths. */
     private Buffer words = Buffer.EMPTY;
@@ -13,6 +20,8 @@ final class StringEncoder {
     private Buffer entries = Buffer.EMPTY;
     /** For each code of the source dictionary, its frame-local code plus one, or 0. */
     private Buffer localCodes = Buffer.EMPTY;
+    /** An open-addressing table of flat strings; each slot holds a frame-local code plus one, or 0. */
+    private Buffer slots = Buffer.EMPTY;
 
     StringEncoder(MemoryContext memory) {
         this.memory = memory;
@@ -23,10 +32,12 @@ final class StringEncoder {
         words = memory.grow(words, 8L * rowCount);
         entries = memory.grow(entries, 16L * rowCount);
         Dictionary dictionary = column.dictionary();
-        if (dictionary == null) {
+        int entryCount = dictionary == null
+                ? deduplicateStrings(column.values().address(), rowCount)
+                : renumberCodes(column.values(), dictionary, rowCount);
+        if (entryCount == TOO_MANY_ENTRIES) {
             return writeStrings(clearNullStrings(column, rowCount), rowCount, target);
         }
-        int entryCount = renumberCodes(column.values(), dictionary, rowCount);
         BatchEncoder.addFlag(flagsAddress, FrameFormat.HAS_DICTIONARY);
         NativeMemory.setInt(target, entryCount);
         return writeStrings(entries.address(), entryCount, Packing.pack(words.address(), rowCount, target + 4));
@@ -46,6 +57,45 @@ final class StringEncoder {
     private static void clearNullLengths(Buffer strings, Buffer nulls, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
             strings.setLong(2L * row + 1, strings.getLong(2L * row + 1) & (nulls.getByte(row) - 1L));
+        }
+    }
+
+    /**
+     * Fills {@code words} and {@code entries} from flat strings with few values, such as those that a decoder took from
+     * a dictionary. Returns the number of entries, or {@link #TOO_MANY_ENTRIES}.
+     */
+    private int deduplicateStrings(long strings, int rowCount) {
+        int maxEntryCount = Math.min(MAX_DETECTED_ENTRY_COUNT, rowCount / MIN_ROWS_PER_DETECTED_ENTRY);
+        slots = memory.grow(slots, 2L * SLOT_COUNT);
+        slots.fill((byte) 0);
+        int entryCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long address = NativeMemory.getLong(strings + 16L * row);
+            int length = NativeMemory.getInt(strings + 16L * row + 8);
+            long slot = findSlot(slots.address(), entries.address(), address, length);
+            if (NativeMemory.getShort(slot) == 0) {
+                if (entryCount == maxEntryCount) {
+                    return TOO_MANY_ENTRIES;
+                }
+                entries.setLong(2L * entryCount, address);
+                entries.setLong(2L * entryCount + 1, length);
+                NativeMemory.setShort(slot, (short) ++entryCount);
+            }
+            NativeMemory.setLong(words.address() + 8L * row, NativeMemory.getShort(slot) - 1L);
+        }
+        return entryCount;
+    }
+
+    /** Returns the address of the slot that holds the string, or else of a free one. */
+    private static long findSlot(long slots, long entries, long address, int length) {
+        for (long index = Strings.hash(address, length); ; index++) {
+            long slot = slots + 2 * (index & (SLOT_COUNT - 1));
+            int code = NativeMemory.getShort(slot) - 1;
+            if (code < 0
+                    || (NativeMemory.getInt(entries + 16L * code + 8) == length
+                            && Strings.areEqual(NativeMemory.getLong(entries + 16L * code), address, length))) {
+                return slot;
+            }
         }
     }
 

@@ -164,18 +164,15 @@ final class SpaceScheduler {
             return false;
         }
         String message =
-                "A page of %d rows at offset %d needs about %s of spool space, with the query's retained rows, %s"
-                        + " (%s). Fetch with a smaller limit, or acknowledge retained rows";
-        result.refuseFetch(
-                fetch,
-                new ZaffreException(
-                        ErrorCode.PAGE_TOO_LARGE,
-                        message.formatted(
+                ("A page of %d rows at offset %d needs about %s of spool space, retained rows included, which is"
+                                + " %s (%s). Fetch with a smaller limit, or acknowledge retained rows")
+                        .formatted(
                                 fetch.request().limit(),
                                 fetch.request().offset(),
                                 Units.formatSize(pageBytes),
-                                canEverFit ? "which is not free" : "which is more than one query can hold",
-                                budget.describeLimits())));
+                                canEverFit ? "not free" : "more than one query can hold",
+                                budget.describeLimits());
+        result.refuseFetch(fetch, new ZaffreException(ErrorCode.PAGE_TOO_LARGE, message));
         return true;
     }
 

@@ -63,6 +63,17 @@ class BatchCodecTest {
     }
 
     @Test
+    void flatStringsWithFewValuesTakeOneByteEach() {
+        List<List<Object>> rows = IntStream.range(0, 10_000)
+                .mapToObj(row -> List.<Object>of("category_" + row % 40))
+                .toList();
+        Buffer frame = encode(harness.createBatch(List.of(Type.VARCHAR), rows));
+        assertThat(frame.size()).isBetween(10_000L, 11_000L);
+        assertThat(readRows(new BatchDecoder(List.of(Type.VARCHAR), memory).decode(frame)))
+                .isEqualTo(rows);
+    }
+
+    @Test
     void everyDamagedByteIsDetectedAndNoneCrashesTheDecoder() {
         BatchDecoder decoder = new BatchDecoder(ALL_TYPES, memory);
         for (int iteration = 0; iteration < 5; iteration++) {

@@ -81,7 +81,7 @@ final class ArrowPageEncoder implements PageEncoder {
     @Override
     public long getMaxEncodedSize(Batch batch) {
         int rowCount = batch.rowCount();
-        long size = MESSAGE_PREFIX_SIZE + metadataSize + Strings.READ_AHEAD;
+        long size = (long) MESSAGE_PREFIX_SIZE + metadataSize + Strings.READ_AHEAD;
         for (Vector column : batch.columns()) {
             size += MAX_COLUMN_OVERHEAD + rowCount / 8;
             size += column.getLayout() == Layout.STRING

@@ -20,7 +20,7 @@ final class ArrowValues {
             bits = ((row & 7) == 0 ? 0 : bits) | ((NativeMemory.getLong(values + 8L * row) & 1) << (row & 7));
             NativeMemory.setByte(target + (row >>> 3), (byte) bits);
         }
-        return (rowCount + 7) >>> 3;
+        return (rowCount + 7L) >>> 3;
     }
 
     /** Narrows longs to {@code width} bytes, which is at most 4. */

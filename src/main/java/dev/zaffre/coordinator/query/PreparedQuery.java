@@ -23,6 +23,9 @@ public interface PreparedQuery {
      */
     void cancel();
 
-    /** Returns a record or map whose JSON properties are merged into the query's {@code stats}. */
+    /**
+     * Returns a record or map whose JSON properties are merged into the query's {@code stats}. A property whose name ends
+     * with {@code _after_ms} counts from the start of {@link QueryEngine#prepare}; the registry adds the time before it.
+     */
     Object getStatistics();
 }

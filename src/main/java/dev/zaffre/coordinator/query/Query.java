@@ -30,10 +30,14 @@ public final class Query {
     private static final int MAX_LOGGED_SQL_LENGTH = 160;
     private static final long NOT_ENDED = -1;
 
+    /** What the client submitted, when it did, and when a planning thread took it. */
+    record Submission(String sql, boolean retainsRows, long submitNanos, long planningNanos) {}
+
     private final String id;
     private final String sqlSummary;
     private final boolean retainsRows;
     private final long submitNanos;
+    private final double queuedMillis;
     private final PreparedQuery execution;
     private final SpooledResult result;
     private final AtomicInteger waitingFetchCount = new AtomicInteger();
@@ -45,12 +49,13 @@ public final class Query {
     private volatile boolean isStarted;
     private volatile boolean wasSpooled;
 
-    Query(String id, String sql, boolean retainsRows, long submitNanos, PreparedQuery execution, SpooledResult result) {
+    Query(String id, Submission submission, PreparedQuery execution, SpooledResult result) {
         this.id = id;
-        String line = sql.strip().replaceAll("\\s+", " ");
+        String line = submission.sql().strip().replaceAll("\\s+", " ");
         this.sqlSummary = line.substring(0, Math.min(line.length(), MAX_LOGGED_SQL_LENGTH));
-        this.retainsRows = retainsRows;
-        this.submitNanos = submitNanos;
+        this.retainsRows = submission.retainsRows();
+        this.submitNanos = submission.submitNanos();
+        this.queuedMillis = toMillis(submission.planningNanos() - submitNanos);
         this.execution = execution;
         this.result = result;
         result.whenSpooled().thenRun(() -> recordEnd(null));
@@ -117,7 +122,13 @@ public final class Query {
         long endNanos = executionNanos.get();
         double elapsedMillis = toMillis(endNanos == NOT_ENDED ? System.nanoTime() - submitNanos : endNanos);
         ObjectNode stats = Json.TEXT.valueToTree(execution.getStatistics());
-        stats.put("elapsed_ms", elapsedMillis)
+        stats.properties().stream()
+                .filter(property -> property.getKey().endsWith("_after_ms")
+                        && property.getValue().isNumber())
+                .forEach(property ->
+                        property.setValue(stats.numberNode(property.getValue().asDouble() + queuedMillis)));
+        stats.put("queued_ms", queuedMillis)
+                .put("elapsed_ms", elapsedMillis)
                 .put("spooled_after_ms", wasSpooled ? Double.valueOf(elapsedMillis) : null)
                 .put("result_bytes", status.byteCount())
                 .put("spool_bytes", status.usedBytes());

@@ -7,6 +7,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.query.Query.Submission;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
@@ -81,15 +82,16 @@ public final class QueryRegistry implements AutoCloseable {
     /** Plans, admits and starts a query on a planning thread. Cancelling the future abandons the query. */
     public CompletableFuture<Query> submitQuery(String sql, boolean retainsRows) {
         long submitNanos = System.nanoTime();
-        CompletableFuture<Query> submission = new CompletableFuture<>();
+        CompletableFuture<Query> future = new CompletableFuture<>();
         try {
-            planningExecutor.execute(() -> processSubmission(sql, retainsRows, submitNanos, submission));
+            planningExecutor.execute(
+                    () -> processSubmission(new Submission(sql, retainsRows, submitNanos, System.nanoTime()), future));
         } catch (RejectedExecutionException e) {
             refuseSubmission(
-                    submission,
+                    future,
                     new ZaffreException(ErrorCode.BUSY, MAX_UNPLANNED_QUERY_COUNT + " queries wait to be planned", e));
         }
-        return submission;
+        return future;
     }
 
     /** Returns an open query and restarts its idle timeout, or throws CANCELLED, QUERY_EXPIRED or QUERY_NOT_FOUND. */
@@ -132,15 +134,14 @@ public final class QueryRegistry implements AutoCloseable {
         openQueries.values().forEach(query -> closeQuery(query, ErrorCode.CANCELLED, "The coordinator is stopping"));
     }
 
-    private void processSubmission(String sql, boolean retainsRows, long submitNanos, CompletableFuture<Query> future) {
+    private void processSubmission(Submission submission, CompletableFuture<Query> future) {
         if (future.isCancelled()) {
             return;
         }
         Query query;
         try {
-            PreparedQuery execution = engine.prepare(sql);
-            query = new Query(
-                    UUID.randomUUID().toString(), sql, retainsRows, submitNanos, execution, admitResult(execution));
+            PreparedQuery execution = engine.prepare(submission.sql());
+            query = new Query(UUID.randomUUID().toString(), submission, execution, admitResult(execution));
         } catch (RuntimeException | Error e) {
             refuseSubmission(future, ZaffreException.from(e));
             return;
@@ -171,11 +172,11 @@ public final class QueryRegistry implements AutoCloseable {
         }
     }
 
-    private void refuseSubmission(CompletableFuture<Query> submission, ZaffreException cause) {
+    private void refuseSubmission(CompletableFuture<Query> future, ZaffreException cause) {
         if (cause.getCode() == ErrorCode.BUSY) {
             refusedCount.increment();
         }
-        submission.completeExceptionally(cause);
+        future.completeExceptionally(cause);
     }
 
     private @Nullable Query findOpenQuery(String queryId) {

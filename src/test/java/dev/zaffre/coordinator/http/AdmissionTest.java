@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.coordinator.http.ApiHarness.Reply;
 import dev.zaffre.spool.SpoolUsage;
+import dev.zaffre.testing.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,7 +78,7 @@ class AdmissionTest {
         startTinySpool();
         FakeQuery query = FakeQuery.createIdle(estimatedRowCount).produceRows(200_000, 2500);
         String queryId = api.submitQuery(query);
-        ApiHarness.waitUntil(() -> api.getUsage().diskBytes() > DISK_LIMIT / 2);
+        Polling.waitUntil("the disk fills", () -> api.getUsage().diskBytes() > DISK_LIMIT / 2);
         assertThat(api.fetchState(queryId)).isEqualTo("RUNNING");
         assertWithinLimits();
         api.assertResult(queryId, 200_000, 65_000);

@@ -14,6 +14,7 @@ import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.spool.NumberedRows;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpoolUsage;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.HttpServer;
 import dev.zaffre.transport.TestNodes;
 import java.io.IOException;
@@ -31,8 +32,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /** The API, registry and spool behind a real HTTP server, with {@link FakeQuery} in place of an engine. */
 final class ApiHarness implements AutoCloseable {
@@ -103,16 +102,6 @@ final class ApiHarness implements AutoCloseable {
         server = new HttpServer(options, metrics, () -> true, 2, api);
     }
 
-    static void waitUntil(BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime() - deadlineNanos)
-                    .as("time past the timeout")
-                    .isNegative();
-            LockSupport.parkNanos(2_000_000);
-        }
-    }
-
     /** Returns the SQL text that runs {@code query}. */
     String registerQuery(PreparedQuery query) {
         String sql = UUID.randomUUID().toString();
@@ -168,7 +157,7 @@ final class ApiHarness implements AutoCloseable {
     }
 
     void waitUntilSpooled(String queryId) {
-        waitUntil(() -> fetchState(queryId).equals("SPOOLED"));
+        Polling.waitUntil("the query is spooled", () -> fetchState(queryId).equals("SPOOLED"));
     }
 
     void deleteQuery(String queryId) {
@@ -210,7 +199,9 @@ final class ApiHarness implements AutoCloseable {
     }
 
     void waitUntilEmpty() {
-        waitUntil(() -> getUsage().equals(new SpoolUsage(0, 0, 0)) && readMetric("zaffre_spool_allocated_bytes") == 0);
+        Polling.waitUntil(
+                "the spool is empty",
+                () -> getUsage().equals(new SpoolUsage(0, 0, 0)) && readMetric("zaffre_spool_allocated_bytes") == 0);
     }
 
     /** Stops everything, and checks that no spool space or memory has leaked. */

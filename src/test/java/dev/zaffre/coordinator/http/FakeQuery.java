@@ -44,13 +44,7 @@ final class FakeQuery implements PreparedQuery {
     /** Writes the whole result once the query starts, as fast as the spool takes it. */
     FakeQuery produceRows(long rowCount, int frameRowCount) {
         writer.thenAccept(target -> Thread.startVirtualThread(() -> {
-            for (long row = 0; row < rowCount && !cancellation.isDone(); row += frameRowCount) {
-                NumberedRows.appendFrame(target, row, (int) Math.min(frameRowCount, rowCount - row));
-                for (var blocker = target.getBlocker(); blocker != null; blocker = target.getBlocker()) {
-                    blocker.join();
-                }
-            }
-            target.finish();
+            NumberedRows.writeResult(target, rowCount, frameRowCount, cancellation::isDone);
             production.complete(null);
         }));
         return this;

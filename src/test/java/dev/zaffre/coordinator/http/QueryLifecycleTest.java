@@ -9,6 +9,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.http.ApiHarness.Reply;
 import dev.zaffre.spool.NumberedRows;
+import dev.zaffre.testing.Polling;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -48,7 +49,8 @@ class QueryLifecycleTest {
         assertThat(status.get("state").asText()).isEqualTo("SPOOLED");
         assertThat(status.get("row_count").asLong()).isEqualTo(100_000);
         assertThat(status.get("error").isNull()).isTrue();
-        assertThat(status.at("/stats/released_after_ms").asInt()).isEqualTo(7);
+        assertThat(status.at("/stats/released_after_ms").asDouble())
+                .isEqualTo(7 + status.at("/stats/queued_ms").asDouble());
         assertThat(status.at("/stats/spooled_after_ms").asDouble()).isPositive();
         query.getWriter().fail(new ZaffreException(ErrorCode.WORKER_LOST, "A worker died afterwards"));
         api.assertResult(queryId, 100_000, 30_000);
@@ -76,7 +78,7 @@ class QueryLifecycleTest {
         api = new ApiHarness(directory, "spool.memory_limit=1MB", "spool.disk_limit=1MB");
         FakeQuery query = FakeQuery.createProducing(1_000_000);
         String queryId = api.submitQuery(query);
-        ApiHarness.waitUntil(() -> query.getWriter().getBlocker() != null);
+        Polling.waitUntil("the producer is blocked", () -> query.getWriter().getBlocker() != null);
         FakeQuery idleQuery = FakeQuery.createIdle(1);
         String idleQueryId = api.submitQuery(idleQuery);
         CompletableFuture<Reply> waiting = api.fetchAsync(idleQueryId, "wait=1h");
@@ -174,7 +176,8 @@ class QueryLifecycleTest {
         for (Socket socket : sockets) {
             socket.close();
         }
-        ApiHarness.waitUntil(() -> api.readMetric("zaffre_spool_allocated_bytes") == allocatedBytes);
+        Polling.waitUntil(
+                "the cursors are closed", () -> api.readMetric("zaffre_spool_allocated_bytes") == allocatedBytes);
     }
 
     @Test
@@ -193,7 +196,7 @@ class QueryLifecycleTest {
         api = new ApiHarness(directory, "spool.memory_limit=0");
         String queryId = api.submitQuery(FakeQuery.createProducing(30_000));
         api.waitUntilSpooled(queryId);
-        ApiHarness.waitUntil(() -> api.getUsage().memoryBytes() == 0);
+        Polling.waitUntil("every segment is on disk", () -> api.getUsage().memoryBytes() == 0);
         Path file = findLastSegment();
         byte[] bytes = Files.readAllBytes(file);
         bytes[bytes.length / 2] ^= 1;
@@ -208,7 +211,7 @@ class QueryLifecycleTest {
         api = new ApiHarness(directory, "spool.memory_limit=0");
         String queryId = api.submitQuery(FakeQuery.createProducing(100));
         api.waitUntilSpooled(queryId);
-        ApiHarness.waitUntil(() -> api.getUsage().memoryBytes() == 0);
+        Polling.waitUntil("every segment is on disk", () -> api.getUsage().memoryBytes() == 0);
         Files.delete(findLastSegment());
         api.fetchPage(queryId, 0, 100).assertError(ErrorCode.DATA_CORRUPT);
     }

@@ -1,0 +1,36 @@
+package dev.zaffre.spool;
+
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A disk on the heap, which another program can fill. */
+final class FakeSegmentStore implements SegmentStore {
+    final Map<Long, byte[]> segments = new ConcurrentHashMap<>();
+    volatile boolean isFull;
+
+    @Override
+    public long getFreeBytes() {
+        return 1 << 30;
+    }
+
+    @Override
+    public void writeSegment(long segmentId, Buffer bytes) throws IOException {
+        if (isFull) {
+            throw new IOException("No space left on device");
+        }
+        segments.put(segmentId, NativeMemory.toArray(bytes.address(), (int) bytes.size()));
+    }
+
+    @Override
+    public void readSegment(long segmentId, long offset, Buffer target) {
+        NativeMemory.copyFromArray(segments.get(segmentId), (int) offset, target.address(), (int) target.size());
+    }
+
+    @Override
+    public void deleteSegment(long segmentId) {
+        segments.remove(segmentId);
+    }
+}
