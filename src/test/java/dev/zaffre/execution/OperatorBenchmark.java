@@ -9,6 +9,7 @@ import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.aggregate.AggregateFactory;
+import dev.zaffre.execution.rows.RowFields;
 import dev.zaffre.execution.sort.RangePartitioner;
 import dev.zaffre.execution.sort.SortFactory;
 import dev.zaffre.execution.spill.SpillHarness;
@@ -282,7 +283,11 @@ public final class OperatorBenchmark {
                 hasNulls |= value < 0;
             }
             Vector vector = new Vector(generator.type(), values, hasNulls ? nulls : null, generator.strings());
-            return generator.isFlat() ? flattened.get(index).flatten(vector, rowCount) : vector;
+            if (generator.strings() != null && generator.isFlat()) {
+                vector = flattened.get(index).flatten(vector, rowCount);
+                RowFields.copyStringBytes(vector.values(), rowCount, flattened.get(index));
+            }
+            return vector;
         }
     }
 }

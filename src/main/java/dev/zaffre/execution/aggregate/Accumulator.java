@@ -10,6 +10,11 @@ interface Accumulator {
     /** Adds each row of {@code batch} to the group at {@code groups[row]}; strings are kept in {@code stringPages}. */
     void add(Batch batch, long[] groups, RowPages stringPages);
 
+    /** As {@link #add}, when all of {@code groups} are the same. */
+    default void addToSingleGroup(Batch batch, long[] groups, RowPages stringPages) {
+        add(batch, groups, stringPages);
+    }
+
     /** Writes the results of the first {@code count} of {@code groups} to {@code target}. */
     Vector read(long[] groups, int count, ScratchVector target);
 }

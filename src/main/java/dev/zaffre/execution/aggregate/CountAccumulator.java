@@ -8,6 +8,7 @@ import dev.zaffre.execution.rows.RowPages;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.AggregateCall;
+import org.jspecify.annotations.Nullable;
 
 /** COUNT_ROWS and COUNT. */
 final class CountAccumulator implements Accumulator {
@@ -21,9 +22,7 @@ final class CountAccumulator implements Accumulator {
 
     @Override
     public void add(Batch batch, long[] groups, RowPages stringPages) {
-        Buffer nulls = call.function() == AggregateCall.Function.COUNT
-                ? batch.getColumn(call.argumentIndex()).nulls()
-                : null;
+        Buffer nulls = getNulls(batch);
         if (nulls == null) {
             countRows(groups, batch.rowCount(), offset);
         } else {
@@ -32,10 +31,26 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
+    public void addToSingleGroup(Batch batch, long[] groups, RowPages stringPages) {
+        Buffer nulls = getNulls(batch);
+        int count = batch.rowCount();
+        for (int row = 0; nulls != null && row < batch.rowCount(); row++) {
+            count -= nulls.getByte(row);
+        }
+        NativeMemory.setLong(groups[0] + offset, NativeMemory.getLong(groups[0] + offset) + count);
+    }
+
+    @Override
     public Vector read(long[] groups, int count, ScratchVector target) {
         Buffer values = target.prepareValues(count);
         RowFields.gatherValues(1, groups, count, offset, values);
         return new Vector(call.type(), values, null, null);
+    }
+
+    private @Nullable Buffer getNulls(Batch batch) {
+        return call.function() == AggregateCall.Function.COUNT
+                ? batch.getColumn(call.argumentIndex()).nulls()
+                : null;
     }
 
     private static void countRows(long[] groups, int rowCount, int offset) {

@@ -18,6 +18,9 @@ final class DirectIndex {
     /** After ranges were too large, this many rows pass before the next attempt. */
     private static final int RETRY_ROW_COUNT = 1 << 20;
 
+    /** Marks a slot that has been reported as missed. */
+    private static final long PENDING = -1;
+
     private final MemoryContext memory;
     private final long[] indexes;
     private KeyRange[] ranges;
@@ -41,7 +44,12 @@ final class DirectIndex {
         return (slots.size() > 0 && computeIndexes(keys)) || (rebuild(keys) && computeIndexes(keys));
     }
 
-    /** Stores the cached group of each prepared row. Returns the number of the other rows, which are in {@code missedRows}. */
+    /**
+     * Stores the cached group of each prepared row, and the first row of each other key in {@code missedRows}. If there
+     * are such rows, the caller must {@link #insert} them and look up again.
+     *
+     * @return the number of missed rows
+     */
     int lookUp(int rowCount, long[] groups, int[] missedRows) {
         Buffer table = slots;
         long[] slotIndexes = indexes;
@@ -51,6 +59,7 @@ final class DirectIndex {
             groups[row] = group;
             if (group == 0) {
                 missedRows[missCount++] = row;
+                table.setLong(slotIndexes[row], PENDING);
             }
         }
         return missCount;

@@ -64,7 +64,6 @@ final class FinalAggregateOperator implements Operator {
         inputFinished = true;
         if (table == null && aggregation.keys().isEmpty()) {
             table = new GroupTable(format, seed, context);
-            table.addEmptyGroup();
         }
         finishPass();
     }

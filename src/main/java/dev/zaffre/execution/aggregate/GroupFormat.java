@@ -58,6 +58,13 @@ final class GroupFormat {
         }
     }
 
+    /** As {@link #accumulate}, when all of {@code groups} are the same. */
+    void accumulateInSingleGroup(Batch batch, long[] groups, RowPages stringPages) {
+        for (Accumulator accumulator : accumulators) {
+            accumulator.addToSingleGroup(batch, groups, stringPages);
+        }
+    }
+
     /** Writes the first {@code count} of {@code groups} to {@code columns}, which has the output types. */
     Batch read(long[] groups, int count, List<ScratchVector> columns) {
         List<Vector> keys = new ArrayList<>(keyColumns.size());

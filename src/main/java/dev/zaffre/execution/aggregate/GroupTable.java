@@ -7,10 +7,12 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.execution.rows.RowPages;
+import dev.zaffre.execution.rows.RowPrefetcher;
 import dev.zaffre.execution.spill.SpillFile;
 import dev.zaffre.execution.spill.SpillableOutput;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -19,6 +21,9 @@ import java.util.stream.IntStream;
  * keys, probe the index, store the keys of new groups, verify the keys of all, and run one loop for each aggregate.
  */
 final class GroupTable implements AutoCloseable {
+    /** A smaller table stays in the cache, so that prefetching would only add passes. */
+    private static final long MIN_PREFETCHED_BYTES = 512 << 10;
+
     private final GroupFormat format;
     private final long seed;
     private final MemoryContext memory;
@@ -26,6 +31,7 @@ final class GroupTable implements AutoCloseable {
     private final RowPages stringPages;
     private final HashIndex hashIndex;
     private final DirectIndex directIndex;
+    private final RowPrefetcher prefetcher = new RowPrefetcher();
     private final int[] keyIndexes;
     private final List<ScratchVector> missedKeys;
     private final long[] groups;
@@ -35,7 +41,7 @@ final class GroupTable implements AutoCloseable {
     private final int[] newRows;
     private final boolean[] mismatches;
 
-    /** Creates an empty table. Its input must not be partitioned or ordered by the hash with {@code seed}. */
+    /** Creates a table, which is empty unless there are no keys. Its input must not be partitioned or ordered by the hash with {@code seed}. */
     GroupTable(GroupFormat format, long seed, OperatorContext context) {
         this.format = format;
         this.seed = seed;
@@ -53,6 +59,9 @@ final class GroupTable implements AutoCloseable {
         missedRows = new int[batchSize];
         newRows = new int[batchSize];
         mismatches = new boolean[batchSize];
+        if (keyIndexes.length == 0) {
+            Arrays.fill(groups, rows.createGroup());
+        }
     }
 
     int getGroupCount() {
@@ -61,7 +70,7 @@ final class GroupTable implements AutoCloseable {
 
     /** Returns whether {@link #tryAdd} would start to grow the index. */
     boolean needsGrowth(Batch batch) {
-        return hashIndex.getGrowthByteCount(batch.rowCount()) > 0;
+        return keyIndexes.length > 0 && hashIndex.getGrowthByteCount(batch.rowCount()) > 0;
     }
 
     /** Returns whether the groups must leave memory before {@code batch} is added. A single group never has to. */
@@ -76,6 +85,10 @@ final class GroupTable implements AutoCloseable {
 
     /** Adds a batch, or does a part of growing the index and returns false; then call it again with the same batch. */
     boolean tryAdd(Batch batch) {
+        if (keyIndexes.length == 0) {
+            format.accumulateInSingleGroup(batch, groups, stringPages);
+            return true;
+        }
         if (!hashIndex.reserve(batch.rowCount())) {
             return false;
         }
@@ -87,11 +100,6 @@ final class GroupTable implements AutoCloseable {
         }
         format.accumulate(batch, groups, stringPages);
         return true;
-    }
-
-    /** Adds the group of an aggregation without keys that had no input. */
-    void addEmptyGroup() {
-        rows.createGroup();
     }
 
     /** Returns a source of every group, of which there is at least one. It closes the table after the last. */
@@ -119,7 +127,9 @@ final class GroupTable implements AutoCloseable {
 
             @Override
             public Batch read(List<ScratchVector> columns, int maxRowCount) {
-                return format.read(groups, iterator.next(groups, maxRowCount), columns);
+                int count = iterator.next(groups, maxRowCount);
+                prefetchGroups(groups, count);
+                return format.read(groups, count, columns);
             }
         };
     }
@@ -135,37 +145,64 @@ final class GroupTable implements AutoCloseable {
         }
         findGroupsByHash(new Batch(missCount, columns), missedGroups);
         for (int index = 0; index < missCount; index++) {
-            groups[missedRows[index]] = missedGroups[index];
             directIndex.insert(missedRows[index], missedGroups[index]);
         }
+        directIndex.lookUp(keys.rowCount(), groups, missedRows);
     }
 
     private void findGroupsByHash(Batch keys, long[] target) {
         int rowCount = keys.rowCount();
-        Hashing.hashRows(keys, keyIndexes, seed, hashes);
-        hashIndex.prefetch(hashes, rowCount, target);
         for (int keyIndex : keyIndexes) {
             format.getKeyColumns().get(keyIndex).setInput(keys.getColumn(keyIndex), rowCount);
         }
-        if (!probeAndVerify(0, rowCount, 0, target)) {
+        Hashing.hashRows(keys, keyIndexes, seed, hashes);
+        if (needsPrefetch()) {
+            hashIndex.prefetch(hashes, rowCount, target);
+        }
+        probe(0, rowCount, 0, target);
+        prefetchGroups(target, rowCount);
+        if (!markMismatches(0, rowCount, target)) {
             return;
         }
         for (int row = 0; row < rowCount; row++) {
             for (int skippedCount = 1; mismatches[row]; skippedCount++) {
                 mismatches[row] = false;
-                probeAndVerify(row, row + 1, skippedCount, target);
+                probe(row, row + 1, skippedCount, target);
+                markMismatches(row, row + 1, target);
             }
         }
     }
 
-    /** Returns whether it marked a row in {@link #mismatches}, whose group has the right tag but another key. */
-    private boolean probeAndVerify(int start, int end, int skippedCount, long[] target) {
+    private void probe(int start, int end, int skippedCount, long[] target) {
         int newCount = hashIndex.probe(hashes, start, end, skippedCount, target, newRows);
-        boolean hasMismatch = false;
         for (KeyColumn keyColumn : format.getKeyColumns()) {
             keyColumn.store(newRows, newCount, target, stringPages);
+        }
+    }
+
+    /** Marks the rows whose group has the right tag but another key, and returns whether there are any. */
+    private boolean markMismatches(int start, int end, long[] target) {
+        boolean hasMismatch = false;
+        for (KeyColumn keyColumn : format.getKeyColumns()) {
             hasMismatch |= keyColumn.markMismatches(start, end, target, mismatches);
         }
         return hasMismatch;
+    }
+
+    private boolean needsPrefetch() {
+        return memory.getUsedBytes() >= MIN_PREFETCHED_BYTES;
+    }
+
+    private void prefetchGroups(long[] addresses, int count) {
+        if (!needsPrefetch()) {
+            return;
+        }
+        prefetcher.prefetchRows(addresses, count, format.getRowSize());
+        for (KeyColumn keyColumn : format.getKeyColumns()) {
+            if (keyColumn.hasCopiedStrings()) {
+                prefetcher.prefetchReferents(
+                        addresses, count, keyColumn.getField().offset());
+            }
+        }
     }
 }

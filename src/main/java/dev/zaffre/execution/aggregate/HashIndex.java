@@ -4,14 +4,15 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 
 /**
- * Maps hashes to groups by linear probing, at most half full. A slot is 0, or a tag, which is the high half of a hash,
+ * Maps hashes to groups by open addressing, at most half full. A slot is 0, or a tag, which is the high half of a hash,
  * followed by a group id. The high bits of the tag choose the slot, so growing the index and reading one hash partition
  * are sequential and need no keys.
  */
 final class HashIndex {
     static final int MAX_GROUP_COUNT = 1 << 29;
 
-    private static final int MIN_SLOT_COUNT = 64;
+    private static final int LINE_SLOT_COUNT = 8;
+    private static final int MIN_SLOT_COUNT = 64 * LINE_SLOT_COUNT;
     /** Below this size the index quadruples, since rehashing costs more than the memory. */
     private static final int SMALL_SLOT_COUNT = 1 << 15;
 
@@ -84,11 +85,12 @@ final class HashIndex {
         int newCount = 0;
         for (int row = start; row < end; row++) {
             long tag = (hashes[row] & TAG_MASK) | OCCUPIED_BIT;
-            long index = tag >>> shift;
+            long firstIndex = tag >>> shift;
+            long index = firstIndex;
             long slot = table.getLong(index);
             int remainingSkips = skippedCount;
             while (slot != 0 && ((slot & TAG_MASK) != tag || remainingSkips-- > 0)) {
-                index = (index + 1) & mask;
+                index = getNextIndex(index, firstIndex) & mask;
                 slot = table.getLong(index);
             }
             if (slot != 0) {
@@ -105,6 +107,12 @@ final class HashIndex {
     /** Returns the groups whose hashes start with the {@code partitionBits} bits of {@code partition}. */
     GroupIterator createPartitionIterator(int partition, int partitionBits) {
         return new PartitionIterator(partition, partitionBits);
+    }
+
+    /** Probes all slots of a cache line cyclically before the next line, which has not been prefetched. */
+    private static long getNextIndex(long index, long firstIndex) {
+        long nextIndex = (index & -LINE_SLOT_COUNT) | ((index + 1) & (LINE_SLOT_COUNT - 1));
+        return ((nextIndex ^ firstIndex) & (LINE_SLOT_COUNT - 1)) == 0 ? nextIndex + LINE_SLOT_COUNT : nextIndex;
     }
 
     private static long getSlotCount(Buffer table) {
@@ -144,15 +152,16 @@ final class HashIndex {
         long mask = getSlotCount(target) - 1;
         for (int sourceIndex = 0; sourceIndex < occupiedCount; sourceIndex++) {
             long slot = source.getLong(sourceIndex);
-            long index = slot >>> shift;
+            long firstIndex = slot >>> shift;
+            long index = firstIndex;
             while (target.getLong(index) != 0) {
-                index = (index + 1) & mask;
+                index = getNextIndex(index, firstIndex) & mask;
             }
             target.setLong(index, slot);
         }
     }
 
-    /** Scans a partition's range of slots, and after it up to the first empty slot, for displaced groups. */
+    /** Scans a partition's range of slots, and for displaced groups the lines after it, up to one that is not full. */
     private final class PartitionIterator implements GroupIterator {
         private final long partition;
         private final int partitionShift;
@@ -165,7 +174,11 @@ final class HashIndex {
             partitionShift = 64 - partitionBits;
             long rangeSize = getSlotCount(slots) >>> partitionBits;
             index = partition * rangeSize;
-            endIndex = index + rangeSize;
+            long end = index + rangeSize;
+            while (getSlot(end) != 0) {
+                end++;
+            }
+            endIndex = (end + LINE_SLOT_COUNT) & -LINE_SLOT_COUNT;
             nextSlot = findSlot();
         }
 
@@ -184,12 +197,17 @@ final class HashIndex {
         }
 
         private long findSlot() {
-            while (true) {
-                long slot = slots.getLong(index++ & (getSlotCount(slots) - 1));
-                if (slot == 0 ? index > endIndex : slot >>> partitionShift == partition) {
+            while (index < endIndex) {
+                long slot = getSlot(index++);
+                if (slot != 0 && slot >>> partitionShift == partition) {
                     return slot;
                 }
             }
+            return 0;
+        }
+
+        private long getSlot(long unwrappedIndex) {
+            return slots.getLong(unwrappedIndex & (getSlotCount(slots) - 1));
         }
     }
 }

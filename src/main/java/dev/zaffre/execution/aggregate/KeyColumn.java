@@ -30,6 +30,11 @@ final class KeyColumn {
         return field;
     }
 
+    /** Returns whether the keys of the current batch are strings that groups store in their own pages. */
+    boolean hasCopiedStrings() {
+        return field.layout() == Layout.STRING && !areStringsStable;
+    }
+
     void setInput(Vector vector, int rowCount) {
         nulls = vector.nulls();
         areStringsStable = vector.dictionary() != null;

@@ -1,5 +1,6 @@
 package dev.zaffre.execution.aggregate;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
@@ -39,6 +40,28 @@ final class SumAccumulator extends NullSkippingAccumulator {
         }
     }
 
+    /** Sums the high and the low halves of longs separately, which cannot overflow in one batch, and vectorizes. */
+    @Override
+    public void addToSingleGroup(Batch batch, long[] groups, RowPages stringPages) {
+        Vector argument = batch.getColumn(call.argumentIndex());
+        if (sum.layout() != Layout.LONG || argument.nulls() != null) {
+            add(batch, groups, stringPages);
+            return;
+        }
+        Buffer values = argument.values();
+        int rowCount = batch.rowCount();
+        long highSum = 0;
+        long lowSum = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long value = values.getLong(row);
+            highSum += value >> 32;
+            lowSum += value & 0xFFFF_FFFFL;
+        }
+        addLong(groups[0], lowSum, sum.offset(), sum.presenceOffset());
+        addLong(groups[0], highSum << 32, sum.offset(), sum.presenceOffset());
+        addCarry(groups[0], (highSum - (int) highSum) >> 32);
+    }
+
     @Override
     public Vector read(long[] groups, int count, ScratchVector target) {
         Vector sums =
@@ -53,15 +76,17 @@ final class SumAccumulator extends NullSkippingAccumulator {
 
     private void addLongs(Buffer values, int count, long[] groups, int offset, int presenceOffset) {
         for (int row = 0; row < count; row++) {
-            long group = groups[row];
-            long value = values.getLong(row);
-            long previous = NativeMemory.getLong(group + offset);
-            long next = previous + value;
-            NativeMemory.setLong(group + offset, next);
-            NativeMemory.setByte(group + presenceOffset, (byte) 1);
-            if (((previous ^ next) & (value ^ next)) < 0) {
-                addCarry(group, Long.signum(value));
-            }
+            addLong(groups[row], values.getLong(row), offset, presenceOffset);
+        }
+    }
+
+    private void addLong(long group, long value, int offset, int presenceOffset) {
+        long previous = NativeMemory.getLong(group + offset);
+        long next = previous + value;
+        NativeMemory.setLong(group + offset, next);
+        NativeMemory.setByte(group + presenceOffset, (byte) 1);
+        if (((previous ^ next) & (value ^ next)) < 0) {
+            addCarry(group, Long.signum(value));
         }
     }
 

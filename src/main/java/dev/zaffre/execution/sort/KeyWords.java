@@ -23,6 +23,11 @@ final class KeyWords {
         return high == low >> 63 ? low : Long.MAX_VALUE ^ (high >> 63);
     }
 
+    /** Returns whether a prefix word is one of the two that also stand for NULL and for saturated values. */
+    static boolean isExtreme(long word) {
+        return word == Long.MIN_VALUE || word == Long.MAX_VALUE;
+    }
+
     /** Returns one chunk of a string. Its low byte is the chunk's length, or {@link #CONTINUATION_BIT}. */
     static long encodeChunk(long address, int length, int chunkIndex) {
         int offset = (int) Math.min((long) chunkIndex * CHUNK_SIZE, length);

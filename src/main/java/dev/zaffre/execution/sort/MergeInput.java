@@ -36,9 +36,14 @@ final class MergeInput {
         return nextRow < batch.rowCount();
     }
 
-    /** Asks the source for a batch, and returns whether this input has a row or has ended. */
+    /** Returns whether this input has a row or has ended. */
+    boolean isLoaded() {
+        return hasRow() || closed;
+    }
+
+    /** Asks the source for a batch if it needs one, and returns {@link #isLoaded}. */
     boolean load() {
-        if (hasRow() || closed) {
+        if (isLoaded()) {
             return true;
         }
         Batch next = source.isFinished() ? null : source.getOutput();
@@ -47,7 +52,7 @@ final class MergeInput {
         } else if (source.isFinished()) {
             close();
         }
-        return hasRow() || closed;
+        return isLoaded();
     }
 
     @Nullable

@@ -8,17 +8,28 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.SortKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns rows to ranges of a sort order. A row's partition is the number of bounds that sort before it, so N bounds
- * make N + 1 partitions, and rows with equal keys get the same one. Not thread-safe.
+ * make N + 1 partitions, and rows with equal keys get the same one. A table of buckets gives most rows
+ * their partition at once; only rows that share a bucket with a bound need a binary search. Not thread-safe.
  */
 public final class RangePartitioner {
+    private static final int BUCKET_BITS = 11;
+
     private final RowOrder order;
     private final Batch boundRows;
-    /** The first prefix word of each bound, padded with at least one maximum to a power of two. */
+    /** The first prefix word of each bound. */
     private final long[] boundWords;
+    /** Words from the lowest to the highest map to buckets of equal width; the others map to the nearest. */
+    private final long lowestWord;
+
+    private final long highestWord;
+    private final int bucketShift;
+    /** For each bucket, and for the end, the number of bounds in lower buckets. */
+    private final int[] bucketStarts = new int[(1 << BUCKET_BITS) + 1];
 
     private long[] rowWords = new long[0];
 
@@ -38,9 +49,22 @@ public final class RangePartitioner {
             builder.appendJavaRow(Arrays.asList(values));
         }
         boundRows = builder.build(Batch.NO_SOURCE);
-        boundWords = new long[Integer.highestOneBit(2 * bounds.size() + 1)];
-        Arrays.fill(boundWords, Long.MAX_VALUE);
+        boundWords = new long[bounds.size()];
         this.order.computeFirstWords(boundRows, boundWords);
+        LongSummaryStatistics range = Arrays.stream(boundWords)
+                .filter(word -> !KeyWords.isExtreme(word))
+                .summaryStatistics();
+        long minimum = range.getCount() == 0 ? 0 : range.getMin();
+        long maximum = range.getCount() == 0 ? 0 : range.getMax();
+        // The margins keep the rows of the first and the last partition out of the buckets of bounds.
+        long margin = ((maximum - minimum) >>> 4) + 1;
+        lowestWord = Math.min(minimum, minimum - margin);
+        highestWord = Math.max(maximum, maximum + margin);
+        bucketShift = Math.max(0, 64 - Long.numberOfLeadingZeros(highestWord - lowestWord) - BUCKET_BITS);
+        for (long word : boundWords) {
+            bucketStarts[getBucket(word) + 1]++;
+        }
+        Arrays.setAll(bucketStarts, bucket -> bucket == 0 ? 0 : bucketStarts[bucket - 1] + bucketStarts[bucket]);
     }
 
     /** Stores the partition of each row of {@code batch} in {@code partitions}. */
@@ -50,32 +74,32 @@ public final class RangePartitioner {
             rowWords = new long[rowCount];
         }
         order.computeFirstWords(batch, rowWords);
-        Arrays.fill(partitions, 0, rowCount, 0);
-        for (int step = boundWords.length / 2; step > 0; step /= 2) {
-            advanceSearches(boundWords, step, rowWords, rowCount, partitions);
-        }
+        computeBuckets(rowCount, partitions);
         for (int row = 0; row < rowCount; row++) {
-            if (boundWords[partitions[row]] == rowWords[row]) {
-                partitions[row] = searchTiedBounds(batch, row, partitions[row]);
-            }
+            int firstBound = bucketStarts[partitions[row]];
+            int endBound = bucketStarts[partitions[row] + 1];
+            partitions[row] = firstBound == endBound ? firstBound : searchBounds(batch, row, firstBound, endBound);
         }
     }
 
-    /** Does one step of every row's binary search, without branches. */
-    private static void advanceSearches(long[] boundWords, int step, long[] rowWords, int rowCount, int[] partitions) {
+    private void computeBuckets(int rowCount, int[] buckets) {
         for (int row = 0; row < rowCount; row++) {
-            int partition = partitions[row];
-            partitions[row] =
-                    partition + (step & (int) KeyWords.getLessMask(boundWords[partition + step - 1], rowWords[row]));
+            buckets[row] = getBucket(rowWords[row]);
         }
     }
 
-    private int searchTiedBounds(Batch batch, int row, int firstBound) {
+    private int getBucket(long word) {
+        return (int) ((Math.min(Math.max(word, lowestWord), highestWord) - lowestWord) >>> bucketShift);
+    }
+
+    private int searchBounds(Batch batch, int row, int firstBound, int endBound) {
+        long word = rowWords[row];
         int low = firstBound;
-        int high = boundRows.rowCount();
+        int high = endBound;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (boundWords[middle] == rowWords[row] && order.compareRows(boundRows, middle, batch, row) < 0) {
+            if (boundWords[middle] < word
+                    || (boundWords[middle] == word && order.compareRows(boundRows, middle, batch, row) < 0)) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.rows.RowPages;
+import dev.zaffre.execution.rows.RowPrefetcher;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
@@ -18,8 +19,8 @@ import java.util.List;
  * once for each column. A row is a null bitmap, the field of each {@link RowColumn}, and the bytes of its strings.
  */
 final class RowBuffer implements AutoCloseable {
-    /** Columns are copied for this many rows at a time, which stay in the L1 cache meanwhile. */
-    private static final int BLOCK_ROW_COUNT = 256;
+    /** Columns are copied for this many rows at a time, which stay in the cache and the TLB meanwhile. */
+    private static final int BLOCK_ROW_COUNT = 1024;
 
     private static final int ADDRESS_CHUNK_SIZE = 256 << 10;
 
@@ -31,6 +32,7 @@ final class RowBuffer implements AutoCloseable {
     private final long[] blockRows = new long[BLOCK_ROW_COUNT];
     private final long[] blockSizes = new long[BLOCK_ROW_COUNT];
     private final List<Buffer> addressChunks = new ArrayList<>();
+    private final RowPrefetcher prefetcher = new RowPrefetcher();
     private int rowCount;
     private long totalRowSize;
 
@@ -96,7 +98,7 @@ final class RowBuffer implements AutoCloseable {
         }
         for (int firstRow = 0; firstRow < count; firstRow += BLOCK_ROW_COUNT) {
             int blockCount = Math.min(BLOCK_ROW_COUNT, count - firstRow);
-            prefetchRows(entries, firstIndex + firstRow, blockCount);
+            loadBlockRows(entries, firstIndex + firstRow, blockCount);
             for (int index = 0; index < columns.size(); index++) {
                 Vector target = vectors.get(index).slice(firstRow, blockCount);
                 columns.get(index).gather(blockRows, blockCount, scratch.get(index), target);
@@ -175,13 +177,11 @@ final class RowBuffer implements AutoCloseable {
         }
     }
 
-    /** Loads both ends of each row in a loop without dependencies, so that the cache misses overlap. */
-    private void prefetchRows(SortEntries entries, int firstIndex, int count) {
-        long lastOffset = Math.min(totalRowSize / rowCount - 1, fixedSize + Buffer.PADDING - 1);
+    /** Prefetches up to the average size of a row, within the padding that follows the shortest one. */
+    private void loadBlockRows(SortEntries entries, int firstIndex, int count) {
         for (int index = 0; index < count; index++) {
-            long row = entries.getRow(firstIndex + index);
-            blockRows[index] = row;
-            blockSizes[index] = NativeMemory.getByte(row) + NativeMemory.getByte(row + lastOffset);
+            blockRows[index] = entries.getRow(firstIndex + index);
         }
+        prefetcher.prefetchRows(blockRows, count, Math.min(totalRowSize / rowCount, fixedSize + Buffer.PADDING));
     }
 }

@@ -125,10 +125,10 @@ final class RowOrder {
         }
     }
 
-    /** The two extreme words also stand for NULL and for saturated values, so the second key must not order them. */
+    /** Rows with the same extreme first word may differ in the first key, so the second key must not order them. */
     private static void clearAfterAmbiguousWords(long[] firstWords, int rowCount, long[] secondWords) {
         for (int row = 0; row < rowCount; row++) {
-            if (firstWords[row] == Long.MIN_VALUE || firstWords[row] == Long.MAX_VALUE) {
+            if (KeyWords.isExtreme(firstWords[row])) {
                 secondWords[row] = 0;
             }
         }

@@ -1,16 +1,18 @@
 package dev.zaffre.execution.sort;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.execution.spill.SpillFile;
+import dev.zaffre.execution.spill.SpillReader;
 import dev.zaffre.execution.spill.SpillRun;
 import dev.zaffre.plan.SortKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Emits the first rows of spilled runs in order. While memory is too short to read all runs, it merges some into one. */
@@ -22,13 +24,19 @@ final class RunMerger implements SourceOperator {
     private final SpillFile file;
     private final List<Type> types;
     private final List<SortKey> order;
-    private final long limit;
     private final OperatorContext context;
+    /** A copy of the last batch, which must stay valid while {@link #releaseMemory} continues the merge. */
+    private final BatchBuilder output;
+
     private @Nullable SortedMerge merge;
     /** Receives the rows of {@link #merge}, unless that is the last merge. */
     private @Nullable SpillRun target;
 
-    private long remainingRowCount;
+    private int mergedRunCount;
+    /** The most rows that {@link #merge} has yet to produce, and the most that remain to be emitted. */
+    private long unmergedRowCount;
+
+    private long unemittedRowCount;
 
     RunMerger(
             List<SpillRun> runs,
@@ -41,8 +49,9 @@ final class RunMerger implements SourceOperator {
         this.file = file;
         this.types = types;
         this.order = order;
-        this.limit = limit;
         this.context = context;
+        output = new BatchBuilder(types, context.getMemory());
+        unemittedRowCount = limit;
     }
 
     @Override
@@ -51,23 +60,25 @@ final class RunMerger implements SourceOperator {
             if (file.flush()) {
                 startMerge();
             }
-        } else if (target == null) {
-            return readBatch(merge);
-        } else if (remainingRowCount == 0 || merge.isFinished()) {
-            merge.close();
-            merge = null;
-        } else if (file.isWritable()) {
-            Batch batch = readBatch(merge);
-            if (batch != null) {
-                file.write(batch, target);
-            }
+            return null;
         }
-        return null;
+        if (target != null) {
+            writeMergedRows(merge, target);
+            return null;
+        }
+        Batch batch = readBatch(merge);
+        if (batch == null) {
+            return null;
+        }
+        unemittedRowCount = unmergedRowCount;
+        output.reset();
+        output.append(batch);
+        return output.build(Batch.NO_SOURCE);
     }
 
     @Override
     public boolean isFinished() {
-        return merge != null && target == null && (remainingRowCount == 0 || merge.isFinished());
+        return merge != null && target == null && (unmergedRowCount == 0 || merge.isFinished());
     }
 
     @Override
@@ -76,23 +87,46 @@ final class RunMerger implements SourceOperator {
         return writeBlocker != null || merge == null ? writeBlocker : merge.getBlocker();
     }
 
+    /** Merges the remaining rows of many runs into one run, which takes little memory to read. */
+    @Override
+    public boolean releaseMemory() {
+        if (merge == null || mergedRunCount <= MIN_FAN_IN || isFinished()) {
+            return false;
+        }
+        writeMergedRows(merge, target != null ? target : addTarget());
+        return true;
+    }
+
     private void startMerge() {
         int fanIn = chooseFanIn();
-        boolean isLastMerge = runs.size() <= fanIn;
-        int runCount = isLastMerge ? runs.size() : Math.min(fanIn, runs.size() - fanIn + 1);
-        merge = new SortedMerge(
-                Stream.generate(runs::remove)
-                        .limit(runCount)
-                        .map(file::createReader)
-                        .toList(),
-                types,
-                order,
-                context);
-        remainingRowCount = limit;
+        mergedRunCount = runs.size() <= fanIn ? runs.size() : Math.min(fanIn, runs.size() - fanIn + 1);
+        List<SpillReader> readers = new ArrayList<>();
+        while (readers.size() < mergedRunCount) {
+            readers.add(file.createReader(runs.remove()));
+        }
+        merge = new SortedMerge(readers, types, order, context);
+        unmergedRowCount = unemittedRowCount;
         target = null;
-        if (!isLastMerge) {
-            target = new SpillRun();
-            runs.add(target);
+        if (!runs.isEmpty()) {
+            addTarget();
+        }
+    }
+
+    private SpillRun addTarget() {
+        target = new SpillRun();
+        runs.add(target);
+        return target;
+    }
+
+    private void writeMergedRows(SortedMerge source, SpillRun run) {
+        if (unmergedRowCount == 0 || source.isFinished()) {
+            source.close();
+            merge = null;
+        } else if (file.isWritable()) {
+            Batch batch = readBatch(source);
+            if (batch != null) {
+                file.write(batch, run);
+            }
         }
     }
 
@@ -114,8 +148,8 @@ final class RunMerger implements SourceOperator {
         if (batch == null) {
             return null;
         }
-        int rowCount = (int) Math.min(batch.rowCount(), remainingRowCount);
-        remainingRowCount -= rowCount;
+        int rowCount = (int) Math.min(batch.rowCount(), unmergedRowCount);
+        unmergedRowCount -= rowCount;
         return batch.slice(0, rowCount);
     }
 }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * output batch ends where a source's batch does.
  */
 public final class SortedMerge implements SourceOperator {
+    private static final int MAX_LOADS_PER_CALL = 8;
+
     private final MemoryContext memory;
     private final MergeInput[] inputs;
     private final RowOrder order;
@@ -96,18 +98,30 @@ public final class SortedMerge implements SourceOperator {
     private @Nullable LoserTree loadInputs() {
         awaitedInput = null;
         if (tree == null) {
-            for (MergeInput input : inputs) {
-                if (!input.load()) {
-                    awaitedInput = input;
-                }
-            }
-            tree = awaitedInput == null ? new LoserTree(inputs, order) : null;
+            tree = loadFirstBatches() ? new LoserTree(inputs, order) : null;
         } else if (inputs[tree.getWinner()].load()) {
             tree.replay();
         } else {
             awaitedInput = inputs[tree.getWinner()];
         }
         return awaitedInput == null ? tree : null;
+    }
+
+    /** Loads some of the inputs, and returns whether all are loaded. */
+    private boolean loadFirstBatches() {
+        int loadedCount = 0;
+        for (MergeInput input : inputs) {
+            if (input.isLoaded()) {
+                continue;
+            }
+            if (!input.load()) {
+                awaitedInput = input;
+            } else if (++loadedCount == MAX_LOADS_PER_CALL) {
+                awaitedInput = null;
+                return false;
+            }
+        }
+        return awaitedInput == null;
     }
 
     /** Takes rows until the output is full or a batch has ended; {@link #loadInputs} does the last replay. */

@@ -5,7 +5,10 @@ import static dev.zaffre.testing.OperatorHarness.createSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.StreamingOperator;
 import dev.zaffre.execution.spill.SpillHarness;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
@@ -68,6 +71,31 @@ final class SortOperatorTest {
             if (maxReleaseCount == Integer.MAX_VALUE) {
                 assertThat(run.bytesAfterRelease()).isLessThan(run.bytesBeforeRelease() / 10);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 90_000})
+    void stalledMergeReleasesItsReaders(long limit) {
+        List<List<Object>> rows = createRows(150_000);
+        try (OperatorHarness harness = SpillHarness.createStarvedHarness(1024, TEMPORARY_DIRECTORY)) {
+            // The pool has room again when the source closes, so that all runs are merged at once.
+            OperatorFactory unloader = context -> new StreamingOperator() {
+                @Override
+                protected Batch transform(Batch batch) {
+                    return batch;
+                }
+
+                @Override
+                public void close() {
+                    context.getFragment().memory().addExternalBytes(-SpillHarness.OCCUPIED_BYTES);
+                }
+            };
+            SpillHarness.StalledRun run = SpillHarness.runWithStall(
+                    harness, Integer.MAX_VALUE, createSource(TYPES, rows), unloader, createSort(limit));
+
+            SortModel.assertSorted(run.rows(), rows, ORDER, limit);
+            assertThat(run.bytesAfterRelease()).isLessThan(run.bytesBeforeRelease() / 2);
         }
     }
 

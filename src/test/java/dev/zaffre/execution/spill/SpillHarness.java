@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs operators while memory is short, or behind a consumer that stalls. */
 public final class SpillHarness {
-    public static final long MEMORY_LIMIT = 16 << 20;
+    public static final long MEMORY_LIMIT = 64 << 20;
+    public static final long OCCUPIED_BYTES = 56 << 20;
     public static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
 
     /** The rows of a task, and the query's memory before and after its operators released what they could. */
@@ -22,10 +23,10 @@ public final class SpillHarness {
 
     private SpillHarness() {}
 
-    /** Returns a harness whose pool another query fills, so that an operator gets only its guaranteed memory. */
+    /** Returns a harness whose pool is nearly full, so that an operator gets only its guaranteed memory. */
     public static OperatorHarness createStarvedHarness(int batchSize, Path spillDirectory) {
-        OperatorHarness harness = new OperatorHarness(batchSize, 4 * MEMORY_LIMIT, spillDirectory);
-        harness.getFragment().memory().addExternalBytes(3 * MEMORY_LIMIT + (MEMORY_LIMIT >> 1));
+        OperatorHarness harness = new OperatorHarness(batchSize, MEMORY_LIMIT, spillDirectory);
+        harness.getFragment().memory().addExternalBytes(OCCUPIED_BYTES);
         return harness;
     }
 
