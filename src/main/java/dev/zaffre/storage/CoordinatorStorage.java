@@ -103,23 +103,12 @@ public final class CoordinatorStorage implements AutoCloseable {
         if (!ready.isDone()) {
             throw new ZaffreException(ErrorCode.BUSY, "The coordinator is recovering its tables from the workers");
         }
-        return pins.pinCurrent();
+        return new TableSnapshot(pins);
     }
 
     /** Returns the sorted ids of the connected workers that report a copy of the file. It takes no lock. */
     public List<String> getHolders(long fileId) {
         return holdings.getHolders(fileId);
-    }
-
-    /**
-     * Forgets the files of a worker until it reports again. A worker whose connection closes is forgotten without this
-     * call.
-     */
-    public void removeWorker(String workerId) {
-        Worker worker = holdings.removeWorker(workerId);
-        if (worker != null) {
-            requestReport(worker);
-        }
     }
 
     @Override
@@ -237,10 +226,6 @@ public final class CoordinatorStorage implements AutoCloseable {
     }
 
     private void requestReports() {
-        holdings.listWorkers().forEach(CoordinatorStorage::requestReport);
-    }
-
-    private static void requestReport(Worker worker) {
-        worker.connection().send(StorageMessages.RECONCILE, Empty.INSTANCE);
+        holdings.listWorkers().forEach(worker -> worker.connection().send(StorageMessages.RECONCILE, Empty.INSTANCE));
     }
 }

@@ -6,6 +6,7 @@ import dev.zaffre.storage.replica.CatalogStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The current tables of a coordinator, and the earlier ones that queries still use. Thread-safe. */
 final class TablePins {
@@ -41,14 +42,24 @@ final class TablePins {
         retirementListener.run();
     }
 
-    synchronized TableSnapshot pinCurrent() {
-        TableSet tables = current;
-        pinCounts.merge(tables, 1, Integer::sum);
-        return new TableSnapshot(tables, () -> {
-            if (unpin(tables)) {
-                retirementListener.run();
+    synchronized TableSet pinCurrent() {
+        return pin(current);
+    }
+
+    /** Pins a set that has this version of a table, if one is pinned already. */
+    synchronized @Nullable TableSet pinSetWithVersion(String tableName, String version) {
+        for (TableSet tables : pinCounts.keySet()) {
+            if (tables.findVersion(tableName, version) != null) {
+                return pin(tables);
             }
-        });
+        }
+        return null;
+    }
+
+    void unpin(TableSet tables) {
+        if (decrementPinCount(tables)) {
+            retirementListener.run();
+        }
     }
 
     /** Returns whether the file belongs to a current or a pinned table. */
@@ -61,8 +72,13 @@ final class TablePins {
         return !pinCounts.isEmpty();
     }
 
+    private synchronized TableSet pin(TableSet tables) {
+        pinCounts.merge(tables, 1, Integer::sum);
+        return tables;
+    }
+
     /** Returns whether that was the last use of an earlier set. */
-    private synchronized boolean unpin(TableSet tables) {
+    private synchronized boolean decrementPinCount(TableSet tables) {
         return pinCounts.computeIfPresent(tables, (_, count) -> count == 1 ? null : count - 1) == null
                 && !tables.equals(current);
     }

@@ -29,7 +29,7 @@ final class TableSet {
         Map<String, TableVersion> tables = new TreeMap<>();
         for (Map.Entry<String, String> table : next.manifestIds().entrySet()) {
             boolean isUnchanged = table.getValue().equals(state.manifestIds().get(table.getKey()));
-            TableVersion previous = isUnchanged ? findTable(table.getKey()) : null;
+            TableVersion previous = isUnchanged ? tablesByName.get(table.getKey()) : null;
             tables.put(
                     table.getKey(),
                     previous != null ? previous : new TableVersion(store.readManifest(table.getValue())));
@@ -50,8 +50,9 @@ final class TableSet {
     }
 
     @Nullable
-    TableVersion findTable(String name) {
-        return tablesByName.get(name);
+    TableVersion findVersion(String name, String version) {
+        TableVersion table = tablesByName.get(name);
+        return table != null && table.getManifest().schema().version().equals(version) ? table : null;
     }
 
     @Nullable

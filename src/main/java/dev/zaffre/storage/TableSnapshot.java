@@ -1,38 +1,39 @@
 package dev.zaffre.storage;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The table versions that one query sees. No worker deletes their files until it is closed. Thread-safe. */
 public final class TableSnapshot implements AutoCloseable {
-    private final TableSet tables;
-    private final Runnable releaseAction;
-    private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final TablePins pins;
+    /** The set that was current, followed by the earlier ones that scans have named. */
+    private final List<TableSet> pinnedSets = new CopyOnWriteArrayList<>();
 
-    TableSnapshot(TableSet tables, Runnable releaseAction) {
-        this.tables = tables;
-        this.releaseAction = releaseAction;
+    @GuardedBy("this")
+    private boolean isClosed;
+
+    TableSnapshot(TablePins pins) {
+        this.pins = pins;
+        pinnedSets.add(pins.pinCurrent());
     }
 
     /** Returns the stored tables. The list is the same object in every snapshot until a table changes. */
     public List<TableSchema> listTables() {
-        return tables.getSchemas();
+        return pinnedSets.getFirst().getSchemas();
     }
 
-    /** Returns, in table order, the splits that the filter of {@code scan} does not exclude by their statistics. */
+    /**
+     * Returns, in table order, the splits that the filter of {@code scan} does not exclude by their statistics. The scan
+     * may name an earlier version that another snapshot still pins, which this one then pins too.
+     */
     public List<Split> listSplits(PlanNode.Scan scan) {
-        TableVersion table = tables.findTable(scan.tableName());
-        if (table == null || !table.getManifest().schema().version().equals(scan.tableVersion())) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "Version " + scan.tableVersion() + " of table " + scan.tableName() + " no longer exists");
-        }
+        TableVersion table = findVersion(scan);
         String failure = table.getManifest().schema().failure();
         if (failure != null) {
             throw new ZaffreException(ErrorCode.DATA_CORRUPT, failure);
@@ -50,13 +51,35 @@ public final class TableSnapshot implements AutoCloseable {
 
     /** Returns the name, such as {@code sales/part-0.parquet}, of the file of one of this snapshot's splits. */
     public String getFileName(long fileId) {
-        return requireNonNull(tables.findFileName(fileId));
+        return pinnedSets.stream()
+                .map(tables -> tables.findFileName(fileId))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Override
-    public void close() {
-        if (isClosed.compareAndSet(false, true)) {
-            releaseAction.run();
+    public synchronized void close() {
+        if (!isClosed) {
+            isClosed = true;
+            pinnedSets.forEach(pins::unpin);
         }
+    }
+
+    private synchronized TableVersion findVersion(PlanNode.Scan scan) {
+        for (TableSet tables : pinnedSets) {
+            TableVersion table = tables.findVersion(scan.tableName(), scan.tableVersion());
+            if (table != null) {
+                return table;
+            }
+        }
+        TableSet other = isClosed ? null : pins.pinSetWithVersion(scan.tableName(), scan.tableVersion());
+        if (other == null) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "Version " + scan.tableVersion() + " of table " + scan.tableName() + " no longer exists");
+        }
+        pinnedSets.add(other);
+        return findVersion(scan);
     }
 }

@@ -1,7 +1,7 @@
 package dev.zaffre.storage;
 
 import static dev.zaffre.storage.StorageCluster.WRITER;
-import static dev.zaffre.storage.StorageCluster.waitUntil;
+import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,7 +75,7 @@ class ReplicationTest {
         assertThat(listTableNames(cluster.getWriter())).containsExactly("bad", "t");
         assertThat(cluster.readTable("t")).isEqualTo(createRows(70_000));
         assertFails(() -> cluster.readTable("bad"), ErrorCode.DATA_CORRUPT, "bad/a.csv");
-        waitUntil(() -> countCopies() == 2 * FILE_COUNT);
+        waitUntil("unneeded copies are deleted", () -> countCopies() == 2 * FILE_COUNT);
     }
 
     @Test
@@ -110,7 +110,7 @@ class ReplicationTest {
 
         assertFails(() -> cluster.readTable("t"), ErrorCode.DATA_CORRUPT, "t/part-0.parquet");
 
-        waitUntil(() -> getHolders(split).contains(workerId));
+        waitUntil("the copy is repaired", () -> getHolders(split).contains(workerId));
         assertThat(copy).hasBinaryContent(original);
         assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
     }
@@ -141,10 +141,11 @@ class ReplicationTest {
         cluster.stopNode("worker-2");
 
         waitUntil(
+                "every file has two holders",
                 () -> listSplits().stream().allMatch(split -> getHolders(split).size() == 2));
         assertThat(cluster.listFiles("worker-0", ".parquet")).hasSize(FILE_COUNT);
         restartWorker("worker-2");
-        waitUntil(() -> countCopies() == 2 * FILE_COUNT);
+        waitUntil("unneeded copies are deleted", () -> countCopies() == 2 * FILE_COUNT);
     }
 
     @Test
@@ -161,9 +162,13 @@ class ReplicationTest {
         changeTable(Action.ADD, "u", 2_000);
         assertThat(countCopies()).isEqualTo(3 * 2 * FILE_COUNT);
         assertThat(cluster.readTable(pinned, "t")).isEqualTo(createRows(0));
+        PlanNode.Scan oldScan = StorageCluster.createScan(pinned, "t", null);
+        try (TableSnapshot later = reader.pinTables()) {
+            assertThat(later.listSplits(oldScan)).isEqualTo(pinned.listSplits(oldScan));
+        }
         pinned.close();
         cluster.changeTable(WRITER, new TableChange(Action.DROP, "u", null));
-        waitUntil(() -> countCopies() == 2 * FILE_COUNT);
+        waitUntil("unneeded copies are deleted", () -> countCopies() == 2 * FILE_COUNT);
         assertThat(listTableNames(reader)).containsExactly("t");
         assertThat(cluster.listFiles(WRITER, ".parquet")).isEmpty();
     }
@@ -205,7 +210,7 @@ class ReplicationTest {
 
         assertThat(list.tables().getLast().rowCount()).isEqualTo(FILE_COUNT * ROWS_PER_FILE);
         assertThat(cluster.readTable("u")).isEqualTo(createRows(500));
-        waitUntil(() -> countCopies() == 2 * 2 * FILE_COUNT);
+        waitUntil("unneeded copies are deleted", () -> countCopies() == 2 * 2 * FILE_COUNT);
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
 import dev.zaffre.storage.scan.ScanFactory;
 import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
@@ -25,14 +26,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -119,7 +119,10 @@ final class StorageCluster implements AutoCloseable {
         worker.transport().close();
         worker.storage().close();
         worker.cachePool().trim();
-        coordinators.values().forEach(remaining -> remaining.storage().removeWorker(id));
+        coordinators
+                .values()
+                .forEach(remaining ->
+                        Polling.waitUntil(id + " is forgotten", () -> !holdsAnyFile(remaining.storage(), id)));
     }
 
     Worker getWorker(String id) {
@@ -214,20 +217,16 @@ final class StorageCluster implements AutoCloseable {
         }
     }
 
-    static void waitUntil(BooleanSupplier condition) {
-        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadline > 0) {
-                fail("The condition did not hold within 30 s");
-            }
-            LockSupport.parkNanos(10_000_000);
-        }
-    }
-
     @Override
     public void close() {
         List.copyOf(workers.keySet()).forEach(this::stopNode);
         List.copyOf(coordinators.keySet()).forEach(this::stopNode);
+    }
+
+    private boolean holdsAnyFile(CoordinatorStorage coordinator, String workerId) {
+        return listFiles(workerId, ".index").stream()
+                .map(path -> HexFormat.fromHexDigitsToLong(path.getFileName().toString(), 0, 16))
+                .anyMatch(fileId -> coordinator.getHolders(fileId).contains(workerId));
     }
 
     private static List<String> listWorkerIds(int workerCount) {

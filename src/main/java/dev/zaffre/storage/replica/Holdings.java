@@ -58,16 +58,6 @@ public final class Holdings {
         }
     }
 
-    /** Forgets a worker until its next report, and returns it. */
-    public synchronized @Nullable Worker removeWorker(String workerId) {
-        Worker worker = workers.remove(workerId);
-        if (worker != null) {
-            updateHolders(workerId, worker.report().heldFileIds(), Set.of());
-            removalNanosByWorkerId.put(workerId, System.nanoTime());
-        }
-        return worker;
-    }
-
     /** Returns whether the worker has been absent for longer than {@code delay}. */
     synchronized boolean isLost(String workerId, Duration delay) {
         return !workers.containsKey(workerId)
@@ -85,7 +75,9 @@ public final class Holdings {
     private synchronized void removeConnection(String workerId, Connection connection) {
         Worker worker = workers.get(workerId);
         if (worker != null && worker.connection().equals(connection)) {
-            removeWorker(workerId);
+            workers.remove(workerId);
+            updateHolders(workerId, worker.report().heldFileIds(), Set.of());
+            removalNanosByWorkerId.put(workerId, System.nanoTime());
         }
     }
 
