@@ -14,6 +14,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanPrinter;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.parser.QueryParser;
 import dev.zaffre.sql.parser.Token;
 import java.util.Comparator;
 import java.util.List;
@@ -55,6 +56,7 @@ final class MetadataStatements {
                 .findFirst()
                 .orElseThrow(() ->
                         name.position().createError(ErrorCode.INVALID_SQL, "Table '" + name.text() + "' not found"));
+        QueryParser.requireReadable(table);
         return createPlan(
                 List.of(new Column("column_name", Type.VARCHAR), new Column("column_type", Type.VARCHAR)),
                 table.columns().stream()

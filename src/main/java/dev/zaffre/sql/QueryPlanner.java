@@ -1,5 +1,6 @@
 package dev.zaffre.sql;
 
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
 import static dev.zaffre.sql.logical.SqlErrors.unsupported;
 
 import dev.zaffre.common.Configuration;
@@ -77,6 +78,15 @@ public final class QueryPlanner {
     }
 
     private QueryPlan planQuery(List<Token> tokens, Generation generation, @Nullable String cacheKey) {
+        try {
+            return runPhases(tokens, generation, cacheKey);
+        } catch (StackOverflowError _) {
+            // Each kind of nesting has its own limit, but a query can combine them.
+            throw invalid("The query is nested too deeply");
+        }
+    }
+
+    private QueryPlan runPhases(List<Token> tokens, Generation generation, @Nullable String cacheKey) {
         RecordingCatalog recorded = new RecordingCatalog(catalog, generation.tables());
         ColumnRegistry columns = new ColumnRegistry();
         UniqueKeys uniqueKeys = new UniqueKeys(recorded);

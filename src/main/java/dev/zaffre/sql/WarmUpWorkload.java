@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Synthetic tables, and queries over them that exercise the common paths of the planner. */
 final class WarmUpWorkload implements Catalog {
-    private static final int QUERY_COUNT = 1_200;
+    private static final int QUERY_COUNT = 600;
     private static final List<String> TEMPLATES = List.of(
             "SELECT d.label, count(*) AS n, sum(f.price - f.id * d.price) AS total FROM fact f JOIN dimension d ON f.reference = d.id"
                     + " WHERE f.day BETWEEN DATE '2020-01-01' AND DATE '2020-02-01' AND d.price > # GROUP BY d.label ORDER BY total DESC, 1",

@@ -43,7 +43,6 @@ import org.apache.calcite.util.ImmutableBitSet;
 
 /** Expresses the aggregate functions, FILTER and grouping sets of one aggregation with the engine's primitives. */
 final class AggregateBinder {
-    private static final int MAX_GROUPING_SET_COUNT = 256;
     /** The widest input whose variance is computed from exact sums. */
     private static final int MAX_EXACT_VARIANCE_DIGITS = 12;
 
@@ -229,9 +228,6 @@ final class AggregateBinder {
 
     /** Emits each row once for each grouping set, and a row of NULLs for an empty set, which has a group even without input. */
     private Relation expandGroupingSets(Relation rows, List<ColumnReference> groupKeys) {
-        if (node.getGroupSets().size() > MAX_GROUPING_SET_COUNT) {
-            throw unsupported("More than " + MAX_GROUPING_SET_COUNT + " grouping sets are not supported");
-        }
         List<ColumnReference> values = accumulators.listArguments();
         List<List<Expression>> projectionLists = new ArrayList<>();
         List<List<Literal>> seedRows = new ArrayList<>();

@@ -95,9 +95,22 @@ final class Decorrelator {
 
     /** Evaluates {@code query} for each distinct combination of the outer values that it reads. */
     DomainJoin bindToDomain(Relation query) {
+        Relations.checkSize(outer);
+        Relations.checkSize(query);
         outer = makeRepeatable(outer);
-        return DomainJoin.create(
-                columns, outer, columns.list(Relations.intersect(findFreeIds(query), outerIds)), query);
+        BitSet readIds = Relations.intersect(findFreeIds(query), outerIds);
+        return DomainJoin.create(columns, findSource(outer, readIds), columns.list(readIds), query);
+    }
+
+    /** Skips the nodes at the top of {@code relation}, such as other subqueries, that leave the values of {@code ids} alone. */
+    private static Relation findSource(Relation relation, BitSet ids) {
+        boolean keepsRows = relation instanceof Extend
+                || (relation instanceof Join join && (join.kind() == JoinKind.LEFT || join.mark() != null));
+        if (!keepsRows) {
+            return relation;
+        }
+        Relation input = Relations.listInputs(relation).getFirst();
+        return Relations.subtract(ids, Relations.findOutputs(input)).isEmpty() ? findSource(input, ids) : relation;
     }
 
     /** Removes the choices that could make two evaluations of {@code relation} differ. */

@@ -1,6 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import static dev.zaffre.sql.logical.Scalars.FALSE;
 import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
@@ -81,7 +80,8 @@ final class ExpressionBinder {
         return switch (node) {
             case RexInputRef field -> context.requireSupported(fields.get(field.getIndex()));
             case RexDynamicParam parameter -> requireNonNull(context.parameters.get(parameter.getIndex()));
-            case RexLiteral literal -> literal.isAlwaysTrue() ? TRUE : FALSE;
+            // Calcite adds TRUE for a cross join, and NULL for repeated grouping sets.
+            case RexLiteral literal -> literal.isNull() ? new Literal(Type.VARCHAR, null) : TRUE;
             case RexCall call -> Scalars.checkSize(bindCall(call));
             default -> throw unsupported("LATERAL references and nested fields are not supported");
         };
@@ -99,7 +99,7 @@ final class ExpressionBinder {
                 yield BindContext.locateErrors(subquery.position(), () -> subqueries.bindScalar(query));
             }
             case Operation.Named named -> BindContext.locateErrors(named.position(), prepare(named.name(), call));
-            case null -> throw new IllegalStateException("Calcite has added the call " + call);
+            case null -> throw unsupported("Row values are not supported in ORDER BY");
         };
     }
 
@@ -132,6 +132,7 @@ final class ExpressionBinder {
         List<Expression> values = bindAll(operands);
         return () -> switch (name) {
             case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
+            case Operation.OUTER_COLUMN -> values.getFirst();
             case "now", "current_timestamp", "localtimestamp" -> context.readClock();
             case "current_date" -> cast(context.readClock(), Type.DATE);
             case "row" -> throw unsupported("Row values are supported only in comparisons and IN");

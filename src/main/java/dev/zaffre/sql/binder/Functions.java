@@ -159,7 +159,7 @@ final class Functions {
 
     private static Expression callWithUnit(ScalarFunction function, List<Expression> arguments) {
         String text = requireConstantText(arguments.getFirst(), "A date or time field");
-        Literal unit = toLiteral(text.toLowerCase(Locale.ROOT).replaceFirst("(?<!millisecond|microsecond)s$", ""));
+        Literal unit = toLiteral(text.toLowerCase(Locale.ROOT));
         Expression time = requireTime(arguments.getLast());
         Type type = function == ScalarFunction.EXTRACT ? BIGINT : time.type();
         // The evaluator knows the fields: it folds the call for a sample value unless it rejects the field.

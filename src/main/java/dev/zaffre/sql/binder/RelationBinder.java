@@ -62,6 +62,7 @@ public final class RelationBinder {
     public static LogicalQuery bind(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
         BindContext context = new BindContext(columns, uniqueKeys);
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
+        Relations.checkSize(root.relation());
         return new LogicalQuery(root.relation(), root.fields(), query.columnNames(), context.hasReadClock());
     }
 

@@ -77,6 +77,7 @@ record ScalarSubquery(Relation relation, Expression value) {
         DomainJoin candidates = decorrelator.bindToDomain(new Extend(sort.input(), Map.of(field, value)));
         for (OrderKey key : sort.order()) {
             candidates = keepFirstValue(columns, candidates, key);
+            Relations.checkSize(candidates.relation());
         }
         ColumnReference result = columns.create(value);
         return new ScalarSubquery(

@@ -53,6 +53,7 @@ final class SubqueryBinder {
     }
 
     Expression bindExists(Relation query) {
+        Relations.checkSize(query);
         Decomposition parts = Decomposition.of(query);
         if (parts.conjuncts().isEmpty()
                 && parts.base() instanceof Sort sort

@@ -1,6 +1,7 @@
 package dev.zaffre.sql.logical;
 
 import static dev.zaffre.plan.Expressions.findColumns;
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.plan.AggregateCall;
@@ -16,9 +17,11 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -28,7 +31,20 @@ import java.util.stream.Stream;
 
 /** Builds, traverses and inspects logical plans. */
 public final class Relations {
+    private static final int MAX_NODE_COUNT = 2_000;
+
     private Relations() {}
+
+    /** Refuses a plan that is too large to optimize. Decorrelation repeats subtrees, so it can outgrow its text. */
+    public static void checkSize(Relation relation) {
+        Deque<Relation> pending = new ArrayDeque<>(List.of(relation));
+        for (int nodeCount = 0; !pending.isEmpty(); nodeCount++) {
+            if (nodeCount == MAX_NODE_COUNT) {
+                throw invalid("The query expands to more than " + MAX_NODE_COUNT + " relational operators");
+            }
+            pending.addAll(listInputs(pending.pop()));
+        }
+    }
 
     public static Relation filter(Relation input, List<Expression> conjuncts) {
         return conjuncts.isEmpty() ? input : new Filter(input, conjuncts);

@@ -17,10 +17,10 @@ import java.util.regex.Pattern;
 final class DialectRewriter {
     private static final int MAX_NESTING_DEPTH = 64;
     /** Calcite's parser needs quadratic time and linear stack for a chain of operators. */
-    private static final int MAX_OPERATOR_CHAIN_LENGTH = 5_000;
+    private static final long MAX_OPERATOR_CHAIN_LENGTH = 10_000;
 
-    private static final Set<String> OPERATORS =
-            Set.of("and", "or", "not", "is", "+", "-", "*", "/", "%", "||", "::", "union", "intersect", "except");
+    private static final Set<String> OPERATORS = Set.of(
+            "and or not is in like ilike between + - * / % || :: = <> != < <= > >= union intersect except".split(" "));
     private static final Set<String> LITERAL_TYPES =
             Set.of("date", "time", "timestamp", "timestamptz", "decimal", "numeric");
     private static final Pattern INTERVAL_UNIT =
@@ -30,7 +30,7 @@ final class DialectRewriter {
     private static final class Group {
         final String functionName;
         boolean hasSeparator;
-        int operatorCount;
+        int chainLength;
 
         Group(String functionName) {
             this.functionName = functionName;
@@ -41,6 +41,7 @@ final class DialectRewriter {
     private final List<Line> lines = new ArrayList<>();
     private final Deque<Group> groups = new ArrayDeque<>(List.of(new Group("")));
     private int index;
+    private long parsingCost;
 
     private DialectRewriter(List<Token> tokens) {
         this.tokens = tokens;
@@ -55,12 +56,7 @@ final class DialectRewriter {
     }
 
     private void rewriteToken(Token token) {
-        if (OPERATORS.contains(token.text()) && ++groups.getFirst().operatorCount > MAX_OPERATOR_CHAIN_LENGTH) {
-            throw token.position()
-                    .createError(
-                            ErrorCode.INVALID_SQL,
-                            "An expression has more than " + MAX_OPERATOR_CHAIN_LENGTH + " operators");
-        }
+        limitOperatorChains(token);
         switch (token.kind()) {
             case WORD -> rewriteWord(token);
             case QUOTED_NAME -> emitName(token.text(), token);
@@ -68,6 +64,21 @@ final class DialectRewriter {
             case NUMBER -> emit(token.text(), token);
             case SYMBOL -> rewriteSymbol(token);
             case END -> emit(";", token);
+        }
+    }
+
+    private void limitOperatorChains(Token token) {
+        Group group = groups.getFirst();
+        if (token.isAnyOf(",", "when")) {
+            group.chainLength = 0;
+        } else if (OPERATORS.contains(token.text()) && token.is(token.text())) {
+            parsingCost += ++group.chainLength;
+        }
+        if (parsingCost > MAX_OPERATOR_CHAIN_LENGTH * MAX_OPERATOR_CHAIN_LENGTH / 2) {
+            throw token.position()
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "The query is more complex than a chain of " + MAX_OPERATOR_CHAIN_LENGTH + " operators");
         }
     }
 

@@ -95,8 +95,27 @@ final class ExpressionNormalizer {
             }
             case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
             case LITERAL_CHAIN -> throw source.getLine(call.operand(1)).token().createSyntaxError();
+            case PLUS, MINUS, TIMES, DIVIDE, MOD ->
+                createArithmetic(name, call, normalize(call.operand(0)), normalize(call.operand(1)));
             default -> normalizeFunction(name, call);
         };
+    }
+
+    /** Calcite gives || the precedence of *, and PostgreSQL one below +. Arithmetic on its result is never valid. */
+    private SqlNode createArithmetic(String name, SqlCall original, SqlNode left, SqlNode right) {
+        if (left instanceof SqlCall joined && joined.getOperator().getName().equals("||")) {
+            return createCall(
+                    "||",
+                    joined,
+                    List.of(joined.operand(0), createArithmetic(name, original, joined.operand(1), right)));
+        }
+        if (right instanceof SqlCall joined && joined.getOperator().getName().equals("||")) {
+            return createCall(
+                    "||",
+                    joined,
+                    List.of(createArithmetic(name, original, left, joined.operand(0)), joined.operand(1)));
+        }
+        return createCall(name, original, List.of(left, right));
     }
 
     private SqlNode normalizeQuantifiedComparison(String name, SqlCall call) {

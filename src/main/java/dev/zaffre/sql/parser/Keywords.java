@@ -55,6 +55,14 @@ final class Keywords {
             case "zone" -> previous.is("time") ? "Time zones are" : null;
             case "lateral", "tablesample", "collate", "array", "into" ->
                 word.text().toUpperCase(Locale.ROOT) + " is";
+            case "string_agg",
+                    "array_agg",
+                    "median",
+                    "mode",
+                    "percentile_cont",
+                    "percentile_disc",
+                    "corr",
+                    "approx_count_distinct" -> next.is("(") ? "The aggregate function " + word.text() + " is" : null;
             default -> null;
         };
     }

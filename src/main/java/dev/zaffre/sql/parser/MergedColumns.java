@@ -10,7 +10,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
-import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlLiteral;
@@ -61,12 +60,8 @@ final class MergedColumns {
                         aliases.add(String.valueOf(SqlValidatorUtil.alias(item)).toLowerCase(Locale.ROOT)));
         List<SqlNode> items = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
-            if (item instanceof SqlCall aliased) {
-                items.add(SqlValidatorUtil.addAlias(
-                        resolve(aliased.operand(0), columns),
-                        aliased.<SqlIdentifier>operand(1).getSimple()));
-            } else if (((SqlIdentifier) item).names.size() > 1) {
-                items.add(item);
+            if (!(item instanceof SqlIdentifier star) || star.names.size() > 1) {
+                items.add(NameValidator.mapAliased(item, value -> resolve(value, columns)));
             } else {
                 columns.forEach(column -> items.add(
                         SqlValidatorUtil.addAlias(column.value(), columnNames.createAlias(column.name(), aliases))));

@@ -2,14 +2,18 @@ package dev.zaffre.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.ErrorCode;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
@@ -46,6 +50,7 @@ final class NameValidator extends SqlValidatorImpl {
         }
     };
 
+    private static final int MAX_COLUMN_COUNT = 2_048;
     private static final Config CONFIG = Config.DEFAULT
             .withConformance(CONFORMANCE)
             .withIdentifierExpansion(true)
@@ -71,6 +76,9 @@ final class NameValidator extends SqlValidatorImpl {
     protected void validateGroupClause(SqlSelect select) {
         SqlNodeList keys = select.getGroup();
         if (keys != null) {
+            if (keys.stream().anyMatch(SqlLiteral.class::isInstance)) {
+                expandStars(select);
+            }
             select.setGroupBy(QueryNormalizer.mapList(keys, key -> resolveNames(key, select)));
         }
         super.validateGroupClause(select);
@@ -80,9 +88,28 @@ final class NameValidator extends SqlValidatorImpl {
     protected void validateHavingClause(SqlSelect select) {
         SqlNode condition = select.getHaving();
         if (condition != null) {
-            select.setHaving(resolveNames(condition, select));
+            select.setHaving(hideOuterColumns(resolveNames(condition, select), select));
         }
         super.validateHavingClause(select);
+    }
+
+    @Override
+    protected RelDataType validateSelectList(SqlNodeList items, SqlSelect select, RelDataType targetRowType) {
+        checkColumnCount(items.size(), select);
+        if (isAggregate(select)) {
+            select.setSelectList(QueryNormalizer.mapList(
+                    items, item -> mapAliased(item, value -> hideOuterColumns(value, select))));
+        }
+        RelDataType rowType = super.validateSelectList(select.getSelectList(), select, targetRowType);
+        checkColumnCount(rowType.getFieldCount(), select);
+        return rowType;
+    }
+
+    private void checkColumnCount(int columnCount, SqlSelect select) {
+        if (columnCount > MAX_COLUMN_COUNT) {
+            throw source.getPosition(select)
+                    .createError(ErrorCode.INVALID_SQL, "A SELECT has more than " + MAX_COLUMN_COUNT + " columns");
+        }
     }
 
     @Override
@@ -108,12 +135,24 @@ final class NameValidator extends SqlValidatorImpl {
                 : mapper.apply(key);
     }
 
+    /** Applies {@code mapper} to the expression of a select item, unless it is a star. */
+    static SqlNode mapAliased(SqlNode item, UnaryOperator<SqlNode> mapper) {
+        return item instanceof SqlCall aliased
+                ? aliased.getOperator()
+                        .createCall(item.getParserPosition(), mapper.apply(aliased.operand(0)), aliased.operand(1))
+                : item;
+    }
+
     /** Applies {@code mapper} to the unqualified names in {@code expression}, outside of its subqueries. */
     static SqlNode mapSimpleNames(SqlNode expression, Function<SqlIdentifier, SqlNode> mapper) {
+        return mapNames(expression, name -> name.isSimple() ? mapper.apply(name) : name);
+    }
+
+    private static SqlNode mapNames(SqlNode expression, Function<SqlIdentifier, SqlNode> mapper) {
         return requireNonNull(expression.accept(new SqlShuttle() {
             @Override
             public SqlNode visit(SqlIdentifier name) {
-                return name.isSimple() ? mapper.apply(name) : name;
+                return mapper.apply(name);
             }
 
             @Override
@@ -130,6 +169,26 @@ final class NameValidator extends SqlValidatorImpl {
             SqlNode item = isInputColumn(name, scope) ? null : findAliasedItem(name, select);
             return expand(item == null ? name : item, scope);
         });
+    }
+
+    /** Keeps Calcite from requiring that the columns of enclosing queries be grouped. */
+    private SqlNode hideOuterColumns(SqlNode expression, SqlSelect select) {
+        SelectScope scope = requireNonNull(getRawSelectScope(select));
+        return mapNames(
+                expression,
+                name -> scope.getChildren().contains(scope.fullyQualify(name).namespace)
+                        ? name
+                        : OpaqueFunction.createCall(Operation.OUTER_COLUMN, source, name, List.of(name)));
+    }
+
+    /** Lets the ordinals of GROUP BY count the columns of stars. */
+    private void expandStars(SqlSelect select) {
+        List<SqlNode> items = select.getSelectList().stream()
+                .flatMap(item -> item instanceof SqlIdentifier
+                        ? expandStar(SqlNodeList.of(item), select, false).stream()
+                        : Stream.of(item))
+                .toList();
+        select.setSelectList(new SqlNodeList(items, select.getSelectList().getParserPosition()));
     }
 
     private boolean isInputColumn(SqlIdentifier name, SelectScope scope) {

@@ -10,6 +10,8 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.util.SqlBasicVisitor;
+import org.apache.calcite.sql.util.SqlVisitor;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 
@@ -65,6 +67,14 @@ final class OpaqueFunction extends SqlFunction {
     @Override
     public RelDataType deriveType(SqlValidator validator, SqlValidatorScope scope, SqlCall call) {
         return deriveCallType(validator, scope, call);
+    }
+
+    @Override
+    public <R> void acceptCall(
+            SqlVisitor<R> visitor, SqlCall call, boolean onlyExpressions, SqlBasicVisitor.ArgHandler<R> handler) {
+        if (!getName().equals(Operation.OUTER_COLUMN)) {
+            super.acceptCall(visitor, call, onlyExpressions, handler);
+        }
     }
 
     @Override

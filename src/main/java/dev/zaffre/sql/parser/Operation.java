@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Operation {
     /** The name of the identity function around a condition, which gives it the type BOOLEAN for Calcite. */
     String CONDITION = "?condition";
+    /** The name of the identity function around a column of an enclosing query, which exempts it from grouping. */
+    String OUTER_COLUMN = "?outer";
 
     /** A constant. A string or NULL has the type VARCHAR until its context gives it another. */
     record Constant(Literal literal) implements Operation {}

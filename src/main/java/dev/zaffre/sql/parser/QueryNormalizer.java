@@ -23,9 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a parsed query with opaque expressions, and names its output columns. */
 final class QueryNormalizer {
+    private static final int MAX_GROUPING_SET_COUNT = 256;
+    private static final int MAX_WITH_QUERY_COUNT = 128;
+
     private final RewrittenSql source;
     private final ColumnNames columnNames;
     private final ExpressionNormalizer expressions;
+    private int withQueryCount;
 
     QueryNormalizer(RewrittenSql source, ColumnNames columnNames) {
         this.source = source;
@@ -52,6 +56,7 @@ final class QueryNormalizer {
                 yield copy;
             }
             case SqlWithItem item -> {
+                checkLimit(item, ++withQueryCount, MAX_WITH_QUERY_COUNT, "WITH queries");
                 SqlWithItem copy = SqlNode.clone(item);
                 copy.query = normalize(item.query);
                 yield copy;
@@ -81,6 +86,8 @@ final class QueryNormalizer {
             copy.setWhere(expressions.normalizeCondition(select.getWhere()));
         }
         if (select.getGroup() != null) {
+            checkLimit(
+                    select.getGroup(), countGroupingSets(select.getGroup()), MAX_GROUPING_SET_COUNT, "grouping sets");
             copy.setGroupBy(mapList(select.getGroup(), this::normalizeKey));
         }
         if (select.getHaving() != null) {
@@ -132,6 +139,29 @@ final class QueryNormalizer {
                 mapOperands((SqlCall) key, this::normalizeKey);
             default -> expressions.normalize(key);
         };
+    }
+
+    private static double countGroupingSets(SqlNode keys) {
+        if (keys instanceof SqlNodeList list) {
+            return list.stream().mapToDouble(QueryNormalizer::countGroupingSets).reduce(1, (a, b) -> a * b);
+        }
+        return switch (keys.getKind()) {
+            case CUBE -> Math.pow(2, ((SqlCall) keys).operandCount());
+            case ROLLUP -> ((SqlCall) keys).operandCount() + 1;
+            case GROUPING_SETS ->
+                ((SqlCall) keys)
+                        .getOperandList().stream()
+                                .mapToDouble(QueryNormalizer::countGroupingSets)
+                                .sum();
+            default -> 1;
+        };
+    }
+
+    private void checkLimit(SqlNode node, double count, int maximum, String description) {
+        if (count > maximum) {
+            throw source.getPosition(node)
+                    .createError(ErrorCode.INVALID_SQL, "The query has more than " + maximum + " " + description);
+        }
     }
 
     private @Nullable SqlNode checkRowCount(@Nullable SqlNode count) {

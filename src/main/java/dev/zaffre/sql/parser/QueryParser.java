@@ -3,6 +3,7 @@ package dev.zaffre.sql.parser;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import java.util.Collections;
@@ -44,6 +45,7 @@ public final class QueryParser {
 
         @Override
         public RelDataType getRowType(RelDataTypeFactory typeFactory) {
+            requireReadable(schema);
             return typeFactory.createStructType(
                     Collections.nCopies(schema.columns().size(), OpaqueFunction.createValueType(typeFactory)),
                     schema.columns().stream().map(TableColumn::name).toList());
@@ -54,6 +56,14 @@ public final class QueryParser {
 
     public QueryParser(List<TableSchema> tables) {
         tables.forEach(table -> rootSchema.add(table.name(), new CatalogTable(table)));
+    }
+
+    /** Throws DATA_CORRUPT if the files of {@code table} could not be imported. */
+    public static void requireReadable(TableSchema table) {
+        String failure = table.failure();
+        if (failure != null) {
+            throw new ZaffreException(ErrorCode.DATA_CORRUPT, failure);
+        }
     }
 
     /** Returns the query that {@code tokens} spell, or throws INVALID_SQL or UNSUPPORTED. */

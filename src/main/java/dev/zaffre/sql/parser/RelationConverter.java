@@ -1,16 +1,23 @@
 package dev.zaffre.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
@@ -23,6 +30,8 @@ import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
 import org.apache.calcite.sql2rel.StandardConvertletTable;
+import org.apache.calcite.util.ImmutableBitSet;
+import org.apache.calcite.util.Static;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RelationConverter extends SqlToRelConverter {
     /** Each reference to a WITH query is a copy, so a short text can describe an exponential number of them. */
-    private static final int MAX_QUERY_BLOCK_COUNT = 2_000;
+    private static final int MAX_QUERY_BLOCK_COUNT = 600;
 
     private static final Config CONFIG = SqlToRelConverter.config()
             .withExpand(false)
@@ -48,7 +57,9 @@ final class RelationConverter extends SqlToRelConverter {
     private record OuterBlock(Blackboard block, List<RexNode> arguments, List<Integer> parameterIndexes) {}
 
     private final Deque<OuterBlock> outerBlocks = new ArrayDeque<>();
+    private final Set<Blackboard> aggregatedBlocks = new HashSet<>();
     private int parameterCount;
+    private int subqueryCount;
     private int queryBlockCount;
 
     RelationConverter(SqlValidator validator, CalciteCatalogReader catalogReader) {
@@ -78,6 +89,16 @@ final class RelationConverter extends SqlToRelConverter {
     }
 
     @Override
+    protected RelNode createAggregate(
+            Blackboard block,
+            ImmutableBitSet keys,
+            ImmutableList<ImmutableBitSet> groupingSets,
+            List<AggregateCall> calls) {
+        aggregatedBlocks.add(block);
+        return super.createAggregate(block, keys, groupingSets, calls);
+    }
+
+    @Override
     protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard block) {
         if (node instanceof SqlIdentifier column) {
             return outerBlocks.isEmpty() ? null : convertOuterColumn(column, block);
@@ -98,21 +119,31 @@ final class RelationConverter extends SqlToRelConverter {
         outerBlocks.push(outer);
         Operation subquery = new Operation.Subquery(convert(query), outer.parameterIndexes(), position);
         outerBlocks.pop();
-        return rexBuilder.makeCall(new OpaqueFunction("query " + ++queryBlockCount, subquery), outer.arguments());
+        return rexBuilder.makeCall(new OpaqueFunction("query " + subqueryCount++, subquery), outer.arguments());
     }
 
     /** Returns the parameter for {@code column}; absent if the column belongs to the current subquery. */
     private @Nullable RexNode convertOuterColumn(SqlIdentifier column, Blackboard block) {
         SqlValidatorNamespace table = block.scope.fullyQualify(column).namespace;
         for (OuterBlock outer : outerBlocks) {
-            if (outer.block() != block
-                    && outer.block().scope instanceof ListScope scope
+            if (outer.block().scope instanceof ListScope scope
                     && scope.getChildren().contains(table)) {
+                if (outer.block().equals(block)) {
+                    requireUngrouped(column, block);
+                    return null;
+                }
                 outer.arguments().add(outer.block().convertExpression(column));
                 outer.parameterIndexes().add(parameterCount);
                 return rexBuilder.makeDynamicParam(OpaqueFunction.createValueType(typeFactory), parameterCount++);
             }
         }
         return null;
+    }
+
+    /** Calcite resolves group keys before it asks for a column, and does not check the references of subqueries. */
+    private void requireUngrouped(SqlIdentifier column, Blackboard block) {
+        if (aggregatedBlocks.contains(block)) {
+            throw requireNonNull(validator).newValidationError(column, Static.RESOURCE.notGroupExpr(column.toString()));
+        }
     }
 }

@@ -32,7 +32,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -50,7 +49,7 @@ public final class Fragmenter {
     private final SortStrategy sortStrategy;
 
     public Fragmenter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, SortStrategy sortStrategy) {
-        this(columns, estimator, uniqueKeys, sortStrategy, new PlanBuilder(new AtomicInteger()::getAndIncrement));
+        this(columns, estimator, uniqueKeys, sortStrategy, new PlanBuilder());
     }
 
     private Fragmenter(

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.physical;
 
+import static dev.zaffre.sql.logical.SqlErrors.invalid;
+
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Fragment;
@@ -11,28 +13,39 @@ import dev.zaffre.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the fragments and images of one {@link QueryPlan}. */
 final class PlanBuilder {
+    private static final int MAX_FRAGMENT_COUNT = 1_000;
+
     private final List<Fragment> fragments = new ArrayList<>();
     private final List<ImageSpec> images = new ArrayList<>();
-    private final IntSupplier imageIds;
+    /** Shared with nested plans. */
+    private final PartCounts counts;
 
-    PlanBuilder(IntSupplier imageIds) {
-        this.imageIds = imageIds;
+    private static final class PartCounts {
+        int imageCount;
+        int fragmentCount;
+    }
+
+    PlanBuilder() {
+        this(new PartCounts());
+    }
+
+    private PlanBuilder(PartCounts counts) {
+        this.counts = counts;
     }
 
     /** Returns a builder for the plan of a query image. */
     PlanBuilder createNested() {
-        return new PlanBuilder(imageIds);
+        return new PlanBuilder(counts);
     }
 
     /** Adds the image that {@code factory} creates for a new id, and returns that id. */
     int addImage(IntFunction<ImageSpec> factory) {
-        images.add(factory.apply(imageIds.getAsInt()));
+        images.add(factory.apply(counts.imageCount++));
         return images.getLast().id();
     }
 
@@ -72,6 +85,9 @@ final class PlanBuilder {
     }
 
     private int addFragment(RowStream.Chain chain, Output output) {
+        if (++counts.fragmentCount > MAX_FRAGMENT_COUNT) {
+            throw invalid("The query needs more than " + MAX_FRAGMENT_COUNT + " fragments");
+        }
         fragments.add(new Fragment(
                 fragments.size(), chain.node(), chain.placement(), output, roundUp(chain.inputRowCount()), null));
         return fragments.size() - 1;
