@@ -130,8 +130,10 @@ final class QueryRun {
     private void readFinalStatus(Query query) throws IOException, InterruptedException {
         Deadline releaseDeadline = Deadline.after(RELEASE_TIMEOUT);
         QueryStatus status = query.fetchStatus();
+        Duration delay = POLL_INTERVAL;
         while (isAwaitingRelease(status) && !releaseDeadline.hasPassed()) {
-            Thread.sleep(POLL_INTERVAL);
+            Deadline.after(delay).limitTo(releaseDeadline).sleepUntilPassed();
+            delay = delay.multipliedBy(2);
             status = query.fetchStatus();
         }
         if (status.state() == QueryStatus.State.SPOOLED) {
