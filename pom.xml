@@ -273,6 +273,8 @@
     <profile>
       <id>checks</id>
       <build>
+        <!-- Up-to-date classes of a plain build would make the compiler skip the analysis. -->
+        <directory>${project.basedir}/target/checks</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

@@ -1,5 +1,7 @@
 package dev.zaffre.bench.data;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,11 +31,11 @@ final class FooterNormalizer {
             file.readFully(footer);
 
             FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(footer));
-            for (RowGroup rowGroup : metadata.getRow_groups()) {
-                for (ColumnChunk chunk : rowGroup.getColumns()) {
-                    ColumnMetaData column = chunk.getMeta_data();
-                    column.getEncodings().sort(Comparator.naturalOrder());
-                    column.getEncoding_stats()
+            for (RowGroup rowGroup : requireNonNull(metadata.getRow_groups())) {
+                for (ColumnChunk chunk : requireNonNull(rowGroup.getColumns())) {
+                    ColumnMetaData column = requireNonNull(chunk.getMeta_data());
+                    requireNonNull(column.getEncodings()).sort(Comparator.naturalOrder());
+                    requireNonNull(column.getEncoding_stats())
                             .sort(Comparator.comparing(PageEncodingStats::getPage_type)
                                     .thenComparing(PageEncodingStats::getEncoding));
                 }

@@ -2,6 +2,7 @@ package dev.zaffre.cli.cluster;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.NodeSettings;
+import dev.zaffre.coordinator.CoordinatorSettings;
 import dev.zaffre.lookup.LookupSettings;
 import java.io.File;
 import java.io.IOException;
@@ -75,7 +76,7 @@ record NodeLauncher(ClusterState cluster, int minimumWorkerCount) {
         settings.put(NodeSettings.CPU_COUNT.key(), Integer.toString(share.cpuCount()));
         settings.put(NodeSettings.MEMORY.key(), Long.toString(share.memoryBytes()));
         if (node.role() == Role.COORDINATOR) {
-            settings.put("coordinator.minimum_workers", Integer.toString(minimumWorkerCount));
+            settings.put(CoordinatorSettings.MINIMUM_WORKERS.key(), Integer.toString(minimumWorkerCount));
         }
         if (node.role() != Role.LOOKUP_SIMULATOR
                 && !cluster.options().lookupTables().isEmpty()) {
