@@ -1,0 +1,230 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.execution.CpuAccount;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.Pipeline;
+import dev.zaffre.execution.SourceOperator;
+import dev.zaffre.execution.StreamingOperator;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.JoinType;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.SourceTable;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Measures one worker's lookup join against a simulator in another process, which serves {@code customer_profile} of
+ * the {@code host} dataset. Arguments: data directory, {@code burst|sequential|misses|export}, the columns to fetch
+ * (comma-separated), the task count, then settings such as {@code lookup.endpoints=127.0.0.1:8480}.
+ */
+public final class LookupBenchmark {
+    private static final int BATCH_SIZE = 4096;
+    private static final int BURST_KEY_COUNT = 50_000;
+    private static final int BURST_HIT_COUNT = 5_000;
+
+    private final MemoryPool queryPool = new MemoryPool("worker.memory_limit", 16L << 30);
+    private final MemoryContext memory = queryPool.createContext();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Executor executor =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    private final Configuration configuration;
+    private final Transport transport;
+    private final PlanNode.LookupJoin join;
+    private final Vector tableKeys;
+    private final int tableRowCount;
+    private final int taskCount;
+
+    private LookupBenchmark(Path dataDirectory, List<String> columnNames, int taskCount, Map<String, String> settings) {
+        this.taskCount = taskCount;
+        NodeOptions options = TestNodes.createOptions("worker", settings);
+        configuration = options.configuration();
+        transport = new Transport(options, new Metrics());
+        SourceTable table = SourceTable.open(dataDirectory.resolve("customer_profile"));
+        BatchBuilder keys = new BatchBuilder(List.of(Type.BIGINT), memory);
+        for (int splitIndex = 0; splitIndex < table.getSplitCount(); splitIndex++) {
+            keys.append(table.readSplit(splitIndex, List.of(new Column("customer_id", Type.BIGINT)), memory));
+        }
+        tableKeys = keys.build(Batch.NO_SOURCE).getColumn(0);
+        tableRowCount = keys.getRowCount();
+        List<Column> columns = table.getColumns().stream()
+                .filter(column -> columnNames.contains(column.name()))
+                .toList();
+        PlanNode input = new PlanNode.Values(List.of(Type.BIGINT), List.of());
+        List<Integer> outputs = IntStream.range(0, columns.size()).boxed().toList();
+        join = new PlanNode.LookupJoin(input, JoinType.LEFT, "customer_profile", 0, columns, null, List.of(0), outputs);
+    }
+
+    public static void main(String[] arguments) {
+        Map<String, String> settings = new HashMap<>();
+        Arrays.stream(arguments)
+                .skip(4)
+                .map(text -> text.split("=", 2))
+                .forEach(pair -> settings.put(pair[0], pair[1]));
+        LookupBenchmark benchmark = new LookupBenchmark(
+                Path.of(arguments[0]), List.of(arguments[2].split(",")), Integer.parseInt(arguments[3]), settings);
+        switch (arguments[1]) {
+            case "burst" -> benchmark.measureBursts(1_000);
+            case "sequential" -> benchmark.measureBursts(40);
+            case "misses" -> benchmark.measureMisses();
+            case "export" -> benchmark.measureExport();
+            default -> throw new IllegalArgumentException("Unknown measurement " + arguments[1]);
+        }
+        benchmark.transport.close();
+    }
+
+    /** Times queries of 50,000 keys, 90% of them not cached. The first half of the runs is warm-up. */
+    private void measureBursts(int runCount) {
+        double[] millis = new double[runCount];
+        Buffer keys = memory.allocate(8L * BURST_KEY_COUNT);
+        try (LookupService service = createService(64 << 20)) {
+            for (int run = 0; run < runCount; run++) {
+                int offset = run * BURST_KEY_COUNT;
+                fillKeys(keys, index -> index % 10 == 0 ? index : offset + index);
+                long startNanos = System.nanoTime();
+                runQuery(service, keys);
+                millis[run] = (System.nanoTime() - startNanos) / 1e6;
+            }
+        }
+        double[] sorted = Arrays.stream(millis).skip(runCount / 2).sorted().toArray();
+        System.out.printf(
+                "%d keys, %d cached: p50 %.2f ms, p99 %.2f ms%n",
+                BURST_KEY_COUNT, BURST_HIT_COUNT, sorted[sorted.length / 2], sorted[sorted.length * 99 / 100]);
+    }
+
+    /** Looks every key of the table up once, with an empty cache. */
+    private void measureMisses() {
+        Buffer keys = memory.allocate(8L * tableRowCount);
+        fillKeys(keys, index -> index);
+        for (int run = 0; run < 4; run++) {
+            try (LookupService service = createService(1L << 30)) {
+                reportThroughput("all misses", service, keys);
+            }
+        }
+    }
+
+    /** Joins 50M rows with log-uniform key ranks, which approximate Zipf(1), first with an empty cache. */
+    private void measureExport() {
+        Buffer keys = memory.allocate(8L * 50_000_000);
+        fillKeys(keys, _ -> (int) Math.pow(tableRowCount, random.nextDouble()));
+        for (int round = 0; round < 2; round++) {
+            try (LookupService service = createService(1L << 30)) {
+                for (String label : List.of("cold", "cached", "cached")) {
+                    reportThroughput(label, service, keys);
+                }
+            }
+        }
+    }
+
+    private LookupService createService(long cacheLimit) {
+        return new LookupService(
+                transport, configuration, new Metrics(), new MemoryPool("worker.cache_limit", cacheLimit));
+    }
+
+    private void fillKeys(Buffer keys, IntUnaryOperator getRank) {
+        for (int index = 0; index < keys.size() / 8; index++) {
+            keys.setLong(index, tableKeys.getLong((int) (getRank.applyAsInt(index) * 1_000_003L % tableRowCount)));
+        }
+    }
+
+    private void reportThroughput(String label, LookupService service, Buffer keys) {
+        long startCpuNanos = getProcessCpuNanos();
+        long startNanos = System.nanoTime();
+        runQuery(service, keys);
+        double rowCount = keys.size() / 8.0;
+        System.out.printf(
+                "%s: %.1fM rows/s, %.1f ns of process CPU per row%n",
+                label,
+                1e3 * rowCount / (System.nanoTime() - startNanos),
+                (getProcessCpuNanos() - startCpuNanos) / rowCount);
+    }
+
+    private static long getProcessCpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    }
+
+    private void runQuery(LookupService service, Buffer keys) {
+        long taskRowCount = keys.size() / 8 / taskCount;
+        LongAdder matchCount = new LongAdder();
+        try (MemoryContext queryMemory = queryPool.createContext()) {
+            FragmentContext fragment =
+                    new FragmentContext("query", BATCH_SIZE, queryMemory, new CpuAccount(), Runnable::run, Path.of(""));
+            OperatorFactory factory = service.createJoinFactory(join, fragment);
+            List<CompletableFuture<Void>> tasks = IntStream.range(0, taskCount)
+                    .mapToObj(index -> keys.slice(8 * index * taskRowCount, 8 * taskRowCount))
+                    .map(taskKeys -> CompletableFuture.runAsync(
+                            () -> runTask(taskKeys, factory, fragment, matchCount), executor))
+                    .toList();
+            tasks.forEach(CompletableFuture::join);
+            factory.close();
+        }
+        if (matchCount.sum() != taskRowCount * taskCount) {
+            throw new IllegalStateException(matchCount + " rows matched, expected " + taskRowCount * taskCount);
+        }
+    }
+
+    private static void runTask(Buffer keys, OperatorFactory factory, FragmentContext fragment, LongAdder matchCount) {
+        Pipeline pipeline = new Pipeline();
+        pipeline.addOperator(_ -> new KeySource(keys), fragment);
+        pipeline.addOperator(factory, fragment);
+        pipeline.addOperator(
+                _ -> new StreamingOperator() {
+                    @Override
+                    protected Batch transform(Batch batch) {
+                        matchCount.add(batch.getColumn(1).nulls() == null ? batch.rowCount() : 0);
+                        return null;
+                    }
+                },
+                fragment);
+        while (!pipeline.isFinished()) {
+            CompletableFuture<?> blocker = pipeline.advance();
+            if (blocker != null) {
+                blocker.join();
+            }
+        }
+        pipeline.close().join();
+    }
+
+    private static final class KeySource implements SourceOperator {
+        private final Buffer keys;
+        private long offset;
+
+        KeySource(Buffer keys) {
+            this.keys = keys;
+        }
+
+        @Override
+        public Batch getOutput() {
+            Buffer values = keys.slice(offset, Math.min(8L * BATCH_SIZE, keys.size() - offset));
+            offset += values.size();
+            return new Batch((int) (values.size() / 8), List.of(new Vector(Type.BIGINT, values, null, null)));
+        }
+
+        @Override
+        public boolean isFinished() {
+            return offset == keys.size();
+        }
+    }
+}
