@@ -63,7 +63,7 @@ final class CacheProber {
             CachePartition partition = cache.getPartition(partitionIndex);
             synchronized (partition) {
                 RowTable table = cache.getTable(partitionIndex);
-                table.prefetchSlots(partitionedKeys, start, end);
+                table.locateKeys(partitionedKeys, start, end);
                 writeRows(table, keys, start, end, rows);
                 partition.enforceBudget();
             }
@@ -91,7 +91,7 @@ final class CacheProber {
         CachePartition partition = result.getCache().getPartition(partitionIndex);
         synchronized (partition) {
             RowTable table = result.getCache().getTable(partitionIndex);
-            table.prefetchSlots(partitionedKeys, start, end);
+            table.locateKeys(partitionedKeys, start, end);
             int missCount = readRows(table, keys, start, end, result.getRows());
             for (int index = 0; index < missCount; index++) {
                 handleMiss(partition, table, keys, missPositions[index], result);
@@ -105,7 +105,7 @@ final class CacheProber {
         int missCount = 0;
         for (int position = start; position < end; position++) {
             int row = partitionedKeys.getRow(position);
-            long slot = table.findSlot(partitionedKeys.getHash(position), keys, row);
+            long slot = table.getLocatedSlot(partitionedKeys, position, keys);
             long header = RowTable.getHeader(slot);
             if (RowHeader.isResolved(header)) {
                 if ((header & RowHeader.REFERENCED) == 0) {
@@ -122,7 +122,7 @@ final class CacheProber {
     private void writeRows(RowTable table, Vector keys, int start, int end, RowBlock source) {
         for (int position = start; position < end; position++) {
             int row = partitionedKeys.getRow(position);
-            long slot = table.findSlot(partitionedKeys.getHash(position), keys, row);
+            long slot = table.getLocatedSlot(partitionedKeys, position, keys);
             if (RowHeader.getState(RowTable.getHeader(slot)) == RowHeader.PENDING) {
                 table.writeRow(slot, source, row);
             }

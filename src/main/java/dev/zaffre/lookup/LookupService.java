@@ -20,7 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 /** The lookup joins of one worker, which share a cache and the requests in flight. */
 public final class LookupService implements AutoCloseable {
@@ -28,6 +28,10 @@ public final class LookupService implements AutoCloseable {
     private static final double TABLE_SHARE = 0.85;
     /** The cache also deduplicates the keys in flight. It takes this much from the buffer pool if its share is less. */
     private static final long MIN_CACHE_BYTES = 4 << 20;
+
+    /** Unlike an event loop, it is not woken for each timer that a request sets and cancels. */
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("zaffre-lookup-timer").daemon().factory());
 
     private final StoreClient client;
     private final CacheRegistry registry;
@@ -38,22 +42,17 @@ public final class LookupService implements AutoCloseable {
     public LookupService(Transport transport, Configuration configuration, Metrics metrics, MemoryPool cachePool) {
         this(
                 new SimulatorSource(transport, configuration.get(LookupSettings.ENDPOINTS)),
-                transport.getScheduler(),
                 configuration,
                 metrics,
                 cachePool);
     }
 
-    public LookupService(
-            LookupSource source,
-            ScheduledExecutorService scheduler,
-            Configuration configuration,
-            Metrics metrics,
-            MemoryPool cachePool) {
+    public LookupService(LookupSource source, Configuration configuration, Metrics metrics, MemoryPool cachePool) {
+        timer.setRemoveOnCancelPolicy(true);
         MemoryPool bufferPool =
                 new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), configuration.get(LookupSettings.BUFFER_LIMIT));
         client = StoreClient.create(
-                source, scheduler, configuration, bufferPool.createContext(), LookupMetrics.register(metrics));
+                source, timer, configuration, bufferPool.createContext(), LookupMetrics.register(metrics));
         long cacheBytes = (long) (cachePool.getLimit() * TABLE_SHARE);
         registry = cacheBytes >= MIN_CACHE_BYTES
                 ? new CacheRegistry(client, cachePool, cacheBytes)
@@ -99,6 +98,7 @@ public final class LookupService implements AutoCloseable {
     /** Frees the caches, each when its last join has closed. */
     @Override
     public void close() {
+        timer.shutdownNow();
         registry.close();
     }
 

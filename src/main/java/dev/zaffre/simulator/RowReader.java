@@ -57,10 +57,6 @@ final class RowReader {
             statuses.setLong(row, LookupResult.UNPROCESSED);
         }
         partitionedKeys.loadKeys(keys, maxKeyCount);
-        partitionedKeys.visitPartitions((partitionIndex, start, end) -> {
-            table.partitions().get(partitionIndex).prefetchSlots(partitionedKeys, start, end);
-            return 0;
-        });
         return partitionedKeys.visitPartitions((partitionIndex, start, end) ->
                 readPartition(table.partitions().get(partitionIndex), keys, start, end));
     }
@@ -76,10 +72,11 @@ final class RowReader {
     }
 
     private int readPartition(RowTable partition, Vector keys, int start, int end) {
+        partition.locateKeys(partitionedKeys, start, end);
         int position = start;
         for (; position < end && rows.getHeap().getByteCount() < MAX_STRING_BYTES; position++) {
             int row = partitionedKeys.getRow(position);
-            long slot = partition.findSlot(partitionedKeys.getHash(position), keys, row);
+            long slot = partition.getLocatedSlot(partitionedKeys, position, keys);
             boolean isFound = RowTable.getHeader(slot) != RowHeader.EMPTY;
             if (isFound) {
                 partition.readRow(slot, rows, row);

@@ -116,7 +116,7 @@ final class TableLoader {
             RowTable table, PartitionedKeys partitionedKeys, int start, int end, Vector keys, RowBlock rows) {
         int insertedCount = 0;
         synchronized (table) {
-            table.prefetchSlots(partitionedKeys, start, end);
+            table.locateKeys(partitionedKeys, start, end);
             for (int position = start; position < end; position++) {
                 long hash = partitionedKeys.getHash(position);
                 if (PartitionedKeys.getShardIndex(hash, shard.count()) == shard.index()) {

@@ -86,7 +86,7 @@ public final class LookupBenchmark {
         LookupBenchmark benchmark = new LookupBenchmark(
                 Path.of(arguments[0]), List.of(arguments[2].split(",")), Integer.parseInt(arguments[3]), settings);
         switch (arguments[1]) {
-            case "burst" -> benchmark.measureBursts(1_000);
+            case "burst" -> benchmark.measureBursts(400);
             case "sequential" -> benchmark.measureBursts(40);
             case "misses" -> benchmark.measureMisses();
             case "export" -> benchmark.measureExport();

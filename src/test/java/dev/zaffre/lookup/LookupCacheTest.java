@@ -19,7 +19,7 @@ class LookupCacheTest {
     private final FakeStore store = new FakeStore(1, 1000);
 
     @Test
-    void sharesFoundAndAbsentRowsAfterOneVersionCheck() throws Exception {
+    void sharesFoundAndAbsentRowsAfterOneVersionCheck() {
         store.isPresent = key -> key.equals(1L);
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
             for (int run = 0; run < 2; run++) {
@@ -32,7 +32,7 @@ class LookupCacheTest {
     }
 
     @Test
-    void requestsMissesButEmitsNothingWhileTheVersionIsUnconfirmed() throws Exception {
+    void requestsMissesButEmitsNothingWhileTheVersionIsUnconfirmed() {
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
             fixture.runJoin(KEYS);
             store.versionGate = new CompletableFuture<>();
@@ -48,7 +48,7 @@ class LookupCacheTest {
     }
 
     @Test
-    void discardsSpeculativeHitsWhenTheVersionHasChanged() throws Exception {
+    void discardsSpeculativeHitsWhenTheVersionHasChanged() {
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
             fixture.runJoin(KEYS);
             store.version = "v2";
@@ -64,7 +64,7 @@ class LookupCacheTest {
     }
 
     @Test
-    void laterQueryRejectsAResponseThatWasReadBeforeAnUpdate() throws Exception {
+    void laterQueryRejectsAResponseThatWasReadBeforeAnUpdate() {
         store.holdRequests();
         try (LookupFixture fixture = new LookupFixture(store, Map.of());
                 Query earlier = fixture.startQuery(16)) {
@@ -85,7 +85,7 @@ class LookupCacheTest {
     }
 
     @Test
-    void sharesNothingWithoutVersions() throws Exception {
+    void sharesNothingWithoutVersions() {
         store.version = LookupSource.UNKNOWN_VERSION;
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
             fixture.runJoin(KEYS);
@@ -95,7 +95,7 @@ class LookupCacheTest {
     }
 
     @Test
-    void maxStalenessSkipsTheVersionCheck() throws Exception {
+    void maxStalenessSkipsTheVersionCheck() {
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_staleness", "other:0, Profiles:1h"))) {
             fixture.runJoin(KEYS);
             store.version = "v2";
@@ -105,7 +105,7 @@ class LookupCacheTest {
     }
 
     @Test
-    void coalescedQuerySurvivesTheCancellationOfTheRequester() throws Exception {
+    void coalescedQuerySurvivesTheCancellationOfTheRequester() {
         store.holdRequests();
         try (LookupFixture fixture = new LookupFixture(store, Map.of());
                 Query survivor = fixture.startQuery(16)) {
@@ -120,7 +120,7 @@ class LookupCacheTest {
     }
 
     @Test
-    void keysOfACancelledQueryAreRequestedAgain() throws Exception {
+    void keysOfACancelledQueryAreRequestedAgain() {
         store.holdRequests();
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
             try (Query cancelled = fixture.startQuery(16)) {
@@ -134,7 +134,7 @@ class LookupCacheTest {
     }
 
     @Test
-    void evictionKeepsTheKeysThatAreRead() throws Exception {
+    void evictionKeepsTheKeysThatAreRead() {
         List<Long> hotKeys = createKeys(0, 2_000);
         store.valueFunction = (_, _) -> "same";
         try (LookupFixture fixture = new LookupFixture(store, Map.of(), 0)) {

@@ -27,7 +27,7 @@ class LookupFaultTest {
     private final FakeStore store = new FakeStore(1, 10);
 
     @Test
-    void retriesCompleteWhileTheQueueIsFull() throws Exception {
+    void retriesCompleteWhileTheQueueIsFull() {
         Set<List<Object>> failedRequests = ConcurrentHashMap.newKeySet();
         store.requestAction = request -> {
             assertThat(store.listOpenRequests()).hasSizeLessThanOrEqualTo(2);
@@ -44,7 +44,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void waitsForEveryShardWhenEmptyResponsesArriveFirst() throws Exception {
+    void waitsForEveryShardWhenEmptyResponsesArriveFirst() {
         FakeStore shardedStore = new FakeStore(4, 1000);
         shardedStore.holdRequests();
         try (LookupFixture fixture = new LookupFixture(shardedStore, Map.of());
@@ -66,7 +66,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void stopsAcceptingInputAtTheByteLimitWhileTheFirstResponseIsDelayed() throws Exception {
+    void stopsAcceptingInputAtTheByteLimitWhileTheFirstResponseIsDelayed() {
         int valueLength = 10_000;
         store.valueFunction = (key, _) -> "x".repeat(valueLength) + key;
         store.requestAction = request -> {
@@ -89,7 +89,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void boundsTheBytesInFlight() throws Exception {
+    void boundsTheBytesInFlight() {
         store.holdRequests();
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_bytes", "500B"));
                 Query query = fixture.startQuery(256)) {
@@ -99,7 +99,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void shortQueryGoesAheadOfQueuedBulkRequests() throws Exception {
+    void shortQueryGoesAheadOfQueuedBulkRequests() {
         store.holdRequests();
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_requests", "4"));
                 Query bulk = fixture.startQuery(256);
@@ -116,7 +116,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void unprocessedKeysAreRequestedAgain() throws Exception {
+    void unprocessedKeysAreRequestedAgain() {
         store.requestAction = request -> request.result.complete(request.readRows(store.requests.size() % 4));
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_requests", "1"))) {
             assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
@@ -124,7 +124,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void keysThatStayUnprocessedFailTheQueryAndAreNotCachedAsAbsent() throws Exception {
+    void keysThatStayUnprocessedFailTheQueryAndAreNotCachedAsAbsent() {
         store.requestAction = request -> request.result.complete(request.readRows(request.keys.size() - 1));
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "500ms"))) {
             assertLookupFails(() -> fixture.runJoin(createKeys(0, 10)), "processed none");
@@ -134,7 +134,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void deadStoreFailsQueuedRequestsWithoutATimeoutEach() throws Exception {
+    void deadStoreFailsQueuedRequestsWithoutATimeoutEach() {
         store.requestAction = request -> request.result.completeExceptionally(BUSY);
         Map<String, String> settings = Map.of("lookup.timeout", "300ms", "lookup.max_in_flight_requests", "1");
         try (LookupFixture fixture = new LookupFixture(store, settings);
@@ -149,7 +149,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void failedVersionCheckFailsTheQueryInsteadOfServingTheCache() throws Exception {
+    void failedVersionCheckFailsTheQueryInsteadOfServingTheCache() {
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "500ms"))) {
             fixture.runJoin(KEYS);
             store.versionGate = CompletableFuture.failedFuture(BUSY);
@@ -158,7 +158,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void permanentErrorIsNotRetried() throws Exception {
+    void permanentErrorIsNotRetried() {
         store.requestAction = request ->
                 request.result.completeExceptionally(new ZaffreException(ErrorCode.INVALID_REQUEST, "no such column"));
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
@@ -168,7 +168,7 @@ class LookupFaultTest {
     }
 
     @Test
-    void slowRequestIsDuplicatedAndItsLateAnswersCountOnce() throws Exception {
+    void slowRequestIsDuplicatedAndItsLateAnswersCountOnce() {
         store.holdRequests();
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.hedge_delay", "20ms"));
                 Query query = fixture.startQuery(32)) {

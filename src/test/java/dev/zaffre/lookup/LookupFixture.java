@@ -15,13 +15,12 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.testing.Polling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -32,7 +31,6 @@ final class LookupFixture implements AutoCloseable {
 
     final MemoryPool cachePool;
     final LookupService service;
-    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
 
     LookupFixture(FakeStore store, Map<String, String> settings) {
         this(store, settings, 64 << 20);
@@ -40,7 +38,7 @@ final class LookupFixture implements AutoCloseable {
 
     LookupFixture(FakeStore store, Map<String, String> settings, long cacheLimit) {
         cachePool = new MemoryPool("worker.cache_limit", cacheLimit);
-        service = new LookupService(store, scheduler, new Configuration(settings), new Metrics(), cachePool);
+        service = new LookupService(store, new Configuration(settings), new Metrics(), cachePool);
     }
 
     /** Returns a join of one key column that emits the key and every lookup column. */
@@ -84,11 +82,9 @@ final class LookupFixture implements AutoCloseable {
     }
 
     @Override
-    public void close() throws InterruptedException {
-        scheduler.shutdownNow();
-        assertThat(scheduler.awaitTermination(30, TimeUnit.SECONDS)).isTrue();
+    public void close() {
         service.close();
-        assertThat(cachePool.getUsedBytes()).isZero();
+        Polling.waitUntil("the cache is freed", () -> cachePool.getUsedBytes() == 0);
         cachePool.trim();
     }
 

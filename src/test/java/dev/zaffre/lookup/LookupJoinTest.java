@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class LookupJoinTest {
     @Property(tries = 120, seed = "4")
-    void matchesAMapJoinForEveryType(@ForAll long seed) throws Exception {
+    void matchesAMapJoinForEveryType(@ForAll long seed) {
         Random random = new Random(seed);
         List<Type> types = new ArrayList<>(RandomRows.ALL_TYPES);
         Collections.shuffle(types, random);
@@ -67,7 +67,7 @@ class LookupJoinTest {
 
     @ParameterizedTest
     @EnumSource(names = {"INNER", "LEFT"})
-    void residualSeesOnlyFoundRowsAndDecidesTheMatch(JoinType joinType) throws Exception {
+    void residualSeesOnlyFoundRowsAndDecidesTheMatch(JoinType joinType) {
         FakeStore store = new FakeStore(1, 1000);
         store.isPresent = key -> !key.equals(0L);
         store.valueFunction = (_, _) -> 4L;
@@ -90,7 +90,7 @@ class LookupJoinTest {
     }
 
     @Test
-    void sendsEveryKeyOnceBeforeTheFirstResponse() throws Exception {
+    void sendsEveryKeyOnceBeforeTheFirstResponse() {
         FakeStore store = new FakeStore(1, 1000);
         store.holdRequests();
         try (LookupFixture fixture = new LookupFixture(store, Map.of());
@@ -114,7 +114,7 @@ class LookupJoinTest {
     }
 
     @Test
-    void packsSmallBatchesIntoOneRequestAndFlushesWhenInputPauses() throws Exception {
+    void packsSmallBatchesIntoOneRequestAndFlushesWhenInputPauses() {
         FakeStore store = new FakeStore(1, 1000);
         try (LookupFixture fixture = new LookupFixture(store, Map.of());
                 Query query = fixture.startQuery(4096)) {
@@ -125,7 +125,7 @@ class LookupJoinTest {
     }
 
     @Test
-    void neverMixesSourcesInOneBatch() throws Exception {
+    void neverMixesSourcesInOneBatch() {
         try (LookupFixture fixture = new LookupFixture(new FakeStore(1, 1000), Map.of());
                 Query query = fixture.startQuery(4096)) {
             query.addKeys(createKeys(0, 2), 7);
@@ -142,7 +142,7 @@ class LookupJoinTest {
     }
 
     @Test
-    void neverSendsNullKeys() throws Exception {
+    void neverSendsNullKeys() {
         FakeStore store = new FakeStore(2, 1000);
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
             List<Long> keys = Arrays.asList(null, 0L, null, 5L);
@@ -152,7 +152,7 @@ class LookupJoinTest {
     }
 
     @Test
-    void emitsADictionaryUntilAColumnHasTooManyValues() throws Exception {
+    void emitsADictionaryUntilAColumnHasTooManyValues() {
         try (LookupFixture fixture = new LookupFixture(new FakeStore(1, 1000), Map.of());
                 Query query = fixture.startQuery(20_000)) {
             query.addKeys(createKeys(0, 100));
@@ -165,7 +165,7 @@ class LookupJoinTest {
     }
 
     @Test
-    void concurrentQueriesAreExactWhileTheCacheEvicts() throws Exception {
+    void concurrentQueriesAreExactWhileTheCacheEvicts() {
         FakeStore store = new FakeStore(3, 1000);
         store.requestAction = request -> CompletableFuture.runAsync(request::answer);
         try (LookupFixture fixture = new LookupFixture(store, Map.of(), 5 << 20)) {

@@ -8,14 +8,14 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The non-NULL keys of a vector with their hashes, sorted by partition, so that one lock covers many keys. A position
- * is an index into that order. The hash of a LONG or DOUBLE key is bijective. Its high 6 bits select the partition,
- * the next 32 the slot, and the low 26 the shard of the store. Reusable; not thread-safe.
+ * is an index into that order. The hash of a LONG or DOUBLE key is bijective. Its high 5 bits select the partition,
+ * the next 32 the slot, and the low 27 the shard of the store. Reusable; not thread-safe.
  */
 public final class PartitionedKeys {
-    public static final int PARTITION_COUNT = 64;
+    public static final int PARTITION_COUNT = 32;
 
-    private static final int PARTITION_SHIFT = 58;
-    private static final int SHARD_BIT_COUNT = 26;
+    private static final int PARTITION_SHIFT = 59;
+    private static final int SHARD_BIT_COUNT = 27;
     /** Differs from the seeds of exchanges, so that the keys of one reducer spread over partitions and shards. */
     private static final long SEED = 0x6C6F6F6B75704B31L;
 
@@ -32,6 +32,8 @@ public final class PartitionedKeys {
     private byte[] partitionsByRow = new byte[0];
     private long[] hashes = new long[0];
     private int[] rows = new int[0];
+    private long[] slotCursors = new long[0];
+    private int[] scratchPositions = new int[0];
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads of a prefetch.
     private long prefetchSum;
@@ -51,6 +53,8 @@ public final class PartitionedKeys {
             partitionsByRow = new byte[capacity];
             hashes = new long[capacity];
             rows = new int[capacity];
+            slotCursors = new long[capacity];
+            scratchPositions = new int[capacity];
         }
         Arrays.fill(hashesByRow, 0, rowCount, SEED);
         Hashing.combineColumn(keys, rowCount, hashesByRow);
@@ -87,6 +91,15 @@ public final class PartitionedKeys {
 
     public int getRow(int position) {
         return rows[position];
+    }
+
+    /** Returns, by position, the slot that {@link RowTable#locateKeys} has reached. */
+    long[] getSlotCursors() {
+        return slotCursors;
+    }
+
+    int[] getScratchPositions() {
+        return scratchPositions;
     }
 
     void consumePrefetch(long sum) {

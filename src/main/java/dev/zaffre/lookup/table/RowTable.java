@@ -17,12 +17,17 @@ public final class RowTable {
     public static final double MAX_LOAD_FACTOR = 0.7;
 
     private static final int ROW_OFFSET = Long.BYTES;
+    private static final int MAX_BUCKET_SIZE = 128;
+    private static final int MAX_BUCKET_SLOT_COUNT = 4;
     private static final int INT128_BYTE_COUNT = 16;
 
     private final RowFormat format;
     private final boolean storesKeyBytes;
     private final MemoryContext memory;
     private final int slotSize;
+    /** A search starts at the first slot of a bucket, which spans one or two cache lines. */
+    private final int bucketSlotCount;
+
     private StringHeap heap;
     private Buffer slots;
     private int capacity;
@@ -34,7 +39,8 @@ public final class RowTable {
         this.memory = memory;
         this.slotSize = ROW_OFFSET + format.getRowSize() + (storesKeyBytes ? Long.BYTES : 0);
         this.heap = new StringHeap(memory);
-        this.capacity = Math.max(MIN_CAPACITY, capacity);
+        this.bucketSlotCount = Integer.highestOneBit(Math.clamp(MAX_BUCKET_SIZE / slotSize, 1, MAX_BUCKET_SLOT_COUNT));
+        this.capacity = Math.ceilDiv(Math.max(MIN_CAPACITY, capacity), bucketSlotCount) * bucketSlotCount;
         this.slots = memory.allocateZeroed((long) slotSize * this.capacity);
     }
 
@@ -64,25 +70,35 @@ public final class RowTable {
         return entryCount >= capacity * MAX_LOAD_FACTOR;
     }
 
-    /** Loads the first two slots of each key with independent reads, so that their cache misses overlap. */
-    public void prefetchSlots(PartitionedKeys keys, int startPosition, int endPosition) {
-        long sum = 0;
-        long lookahead = Math.min(2L * slotSize, Buffer.PADDING) - 1;
-        for (int position = startPosition; position < endPosition; position++) {
-            long slot = getHomeSlot(keys.getHash(position));
-            sum += NativeMemory.getByte(slot) + NativeMemory.getByte(slot + lookahead);
+    /**
+     * Searches for a range of keys at once, in rounds. A round reads the next bucket of each unfinished key with
+     * independent loads, so that their cache misses overlap, and then scans those buckets.
+     */
+    public void locateKeys(PartitionedKeys keys, int startPosition, int endPosition) {
+        long[] cursors = keys.getSlotCursors();
+        int[] positions = keys.getScratchPositions();
+        int count = endPosition - startPosition;
+        for (int index = 0; index < count; index++) {
+            positions[index] = startPosition + index;
+            cursors[startPosition + index] = getHomeSlot(keys.getHash(startPosition + index));
         }
-        keys.consumePrefetch(sum);
+        while (count > 0) {
+            keys.consumePrefetch(prefetchBuckets(cursors, positions, count, bucketSlotCount * slotSize - 1));
+            count = scanBuckets(keys, cursors, positions, count);
+        }
+    }
+
+    /** Returns what {@link #findSlot} would, for a key that {@link #locateKeys} has located since the last change. */
+    public long getLocatedSlot(PartitionedKeys partitionedKeys, int position, Vector keys) {
+        long slot = partitionedKeys.getSlotCursors()[position];
+        return storesKeyBytes
+                ? searchFrom(slot, partitionedKeys.getHash(position), keys, partitionedKeys.getRow(position))
+                : slot;
     }
 
     /** Returns the slot of {@code keys[row]}, or the free slot where it belongs. */
     public long findSlot(long hash, Vector keys, int row) {
-        long slot = getHomeSlot(hash);
-        while ((NativeMemory.getLong(slot) != hash || (storesKeyBytes && !hasKeyBytes(slot, keys, row)))
-                && getHeader(slot) != 0) {
-            slot = getNextSlot(slot);
-        }
-        return slot;
+        return searchFrom(getHomeSlot(hash), hash, keys, row);
     }
 
     /** Stores a key in the free slot that {@link #findSlot} returned. The caller then writes a row or a header. */
@@ -131,6 +147,45 @@ public final class RowTable {
     public void free() {
         memory.free(slots);
         heap.free();
+    }
+
+    private static long prefetchBuckets(long[] cursors, int[] positions, int count, int lastByteOffset) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            long bucket = cursors[positions[index]];
+            sum += NativeMemory.getByte(bucket) + NativeMemory.getByte(bucket + lastByteOffset);
+        }
+        return sum;
+    }
+
+    /** Stops each cursor at its hash or at a free slot. Keeps the other positions, and returns their number. */
+    private int scanBuckets(PartitionedKeys keys, long[] cursors, int[] positions, int count) {
+        long bucketSize = (long) bucketSlotCount * slotSize;
+        int remainingCount = 0;
+        for (int index = 0; index < count; index++) {
+            int position = positions[index];
+            long hash = keys.getHash(position);
+            long slot = cursors[position];
+            long bucketEnd = slot + bucketSize;
+            while (slot != bucketEnd && NativeMemory.getLong(slot) != hash && getHeader(slot) != 0) {
+                slot += slotSize;
+            }
+            if (slot == bucketEnd) {
+                positions[remainingCount++] = position;
+                slot = getNextSlot(slot - slotSize);
+            }
+            cursors[position] = slot;
+        }
+        return remainingCount;
+    }
+
+    private long searchFrom(long firstSlot, long hash, Vector keys, int row) {
+        long slot = firstSlot;
+        while (getHeader(slot) != 0
+                && (NativeMemory.getLong(slot) != hash || (storesKeyBytes && !hasKeyBytes(slot, keys, row)))) {
+            slot = getNextSlot(slot);
+        }
+        return slot;
     }
 
     private void copyEntries(RowTable target, int maxEntryCount) {
@@ -188,7 +243,7 @@ public final class RowTable {
     }
 
     private long getHomeSlot(long hash) {
-        return slots.address() + (long) slotSize * PartitionedKeys.getSlotIndex(hash, capacity);
+        return slots.address() + (long) slotSize * (PartitionedKeys.getSlotIndex(hash, capacity) & -bucketSlotCount);
     }
 
     private long getNextSlot(long slot) {
@@ -199,8 +254,7 @@ public final class RowTable {
     private boolean hasKeyBytes(long slot, Vector keys, int row) {
         int offset = getKeyOffset(slot);
         int length = getKeyLength(keys, row);
-        return getHeader(slot) != 0
-                && heap.getLength(offset) == length
+        return heap.getLength(offset) == length
                 && Strings.areEqual(heap.getAddress(offset), getKeyAddress(keys, row), length);
     }
 

@@ -1,0 +1,97 @@
+package dev.zaffre.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.ZaffreException;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HttpServerTest {
+    private static final String LAST_REQUEST = "GET /health HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+    private final Metrics metrics = new Metrics();
+    private final AtomicBoolean isReady = new AtomicBoolean(true);
+    private final HttpServer server = new HttpServer(
+            TestNodes.createOptions("node", Map.of()), metrics, isReady::get, 1, HttpServerTest::handleRequest);
+
+    @AfterEach
+    void closeServer() {
+        server.close();
+    }
+
+    @Test
+    void servesMetricsAndHealthOnOneConnection() throws IOException {
+        metrics.registerGauge("zaffre_test_bytes", "Test.", () -> 7);
+        isReady.set(false);
+        assertThat(exchange("GET /metrics?x=1 HTTP/1.1\r\n\r\n" + LAST_REQUEST))
+                .containsSubsequence("200 OK", "zaffre_test_bytes 7", "503 Service Unavailable");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        assertThat(exchange("GET /delayed HTTP/1.1\r\n\r\n".repeat(20) + LAST_REQUEST))
+                .containsSubsequence("[\"/delayed\"]", "[\"/delayed\"]")
+                .endsWith("{\"ready\":true}");
+    }
+
+    @Test
+    void sendsAHandlerErrorAsJson() throws IOException {
+        assertThat(exchange("GET /busy HTTP/1.1\r\n\r\n" + LAST_REQUEST))
+                .containsSubsequence(
+                        "503",
+                        "retry-after: 1",
+                        "{\"error\":{\"code\":\"BUSY\",\"message\":\"full\",\"retryable\":true}}",
+                        "200 OK");
+    }
+
+    @Test
+    void refusesAnOversizedBodyAndKeepsTheConnection() throws IOException {
+        int length = HttpServer.MAX_REQUEST_BYTE_COUNT + 1;
+        assertThat(exchange("POST /delayed HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\n" + "x".repeat(length)
+                        + LAST_REQUEST))
+                .containsSubsequence("413", "INVALID_REQUEST", "200 OK");
+    }
+
+    @Test
+    void refusesAnOversizedBodyBeforeItIsSent() throws IOException {
+        assertThat(exchange("POST /delayed HTTP/1.1\r\nContent-Length: 999999999\r\nExpect: 100-continue\r\n\r\n"))
+                .containsSubsequence("413", "INVALID_REQUEST");
+    }
+
+    @Test
+    void refusesAMalformedRequest() throws IOException {
+        assertThat(exchange("not http\r\n\r\n")).containsSubsequence("400", "INVALID_REQUEST");
+    }
+
+    private static void handleRequest(FullHttpRequest request, Channel channel) {
+        String uri = request.uri();
+        if (uri.equals("/busy")) {
+            throw new ZaffreException(ErrorCode.BUSY, "full");
+        }
+        Runnable respond = () -> channel.writeAndFlush(HttpResponses.createJson(HttpResponseStatus.OK, List.of(uri)));
+        channel.eventLoop().schedule(respond, 5, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns everything that the server sends until it closes the connection. */
+    private String exchange(String requests) throws IOException {
+        URI url = URI.create(server.getUrl());
+        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream().write(requests.getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}
