@@ -4,13 +4,13 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
-import com.tngtech.archunit.core.importer.ImportOption.DoNotIncludeTests;
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import dev.zaffre.testing.MainClassesOnly;
 import java.util.stream.Stream;
 
-@AnalyzeClasses(packages = "dev.zaffre", importOptions = DoNotIncludeTests.class)
+@AnalyzeClasses(packages = "dev.zaffre", importOptions = MainClassesOnly.class)
 class ArchitectureTest {
     @ArchTest
     static final ArchRule DEPENDENCIES_POINT_DOWN = layeredArchitecture()

@@ -6,8 +6,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption.DoNotIncludeTests;
 import dev.zaffre.common.Setting;
+import dev.zaffre.testing.MainClassesOnly;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,9 +17,8 @@ class SettingCatalogTest {
     @Test
     void listsEveryDeclaredSettingOnce() throws IllegalAccessException {
         List<String> declaredKeys = new ArrayList<>();
-        for (JavaClass type : new ClassFileImporter()
-                .withImportOption(new DoNotIncludeTests())
-                .importPackages("dev.zaffre")) {
+        for (JavaClass type :
+                new ClassFileImporter().withImportOption(new MainClassesOnly()).importPackages("dev.zaffre")) {
             for (JavaField field : type.getFields()) {
                 if (field.getRawType().isEquivalentTo(Setting.class)
                         && field.getModifiers().contains(JavaModifier.STATIC)) {

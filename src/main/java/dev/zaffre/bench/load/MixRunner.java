@@ -92,9 +92,11 @@ public final class MixRunner {
         return List.copyOf(records);
     }
 
-    /** A query counts if it arrived after the warm-up. A slow export outlasts most runs, so it counts if it was open. */
+    /** A query counts if it arrived after the warm-up. Exports are few and long, so one counts if it was open then. */
     public boolean isMeasured(QueryRecord record) {
-        long nanos = record.className().equals(SLOW_EXPORT) ? record.endNanos() : record.arrivalNanos();
+        boolean isExport =
+                record.className().equals(SLOW_EXPORT) || record.className().equals(FAST_EXPORT);
+        long nanos = isExport ? record.endNanos() : record.arrivalNanos();
         return !new Deadline(nanos).isBefore(measurementStart);
     }
 
