@@ -9,10 +9,14 @@ import dev.zaffre.memory.NativeMemory;
 
 /** Decodes row ranges of one column of a frame. */
 final class ColumnDecoder {
+    /** Strings are skipped in runs of this many, which bounds the scratch space. */
+    private static final int MAX_SKIPPED_COUNT = 256;
+
     private final Type type;
     private final MemoryContext memory;
     private final ScratchVector output;
 
+    private Buffer scratch = Buffer.EMPTY;
     private int flags;
     private long bitmapAddress;
     /** Values, low words or dictionary codes. */
@@ -50,11 +54,11 @@ final class ColumnDecoder {
     Vector decode(int firstRow, int rowCount) {
         Buffer values = output.prepareValues(rowCount);
         switch (type.getLayout()) {
-            case LONG, DOUBLE -> words.unpack(firstRow, rowCount, values.address(), 8);
+            case LONG, DOUBLE -> words.unpack(firstRow, rowCount, values.address());
             case INT128 -> decodeInt128(firstRow, rowCount, values.address());
             case STRING -> {
                 if (hasFlag(FrameFormat.HAS_DICTIONARY)) {
-                    decodeCodes(words, firstRow, rowCount, entries.address(), entryCount, values.address());
+                    decodeCodes(firstRow, rowCount, values.address());
                 } else {
                     decodeStrings(firstRow, rowCount, values.address());
                 }
@@ -96,11 +100,9 @@ final class ColumnDecoder {
     }
 
     private void decodeInt128(int firstRow, int rowCount, long target) {
-        words.unpack(firstRow, rowCount, target, 16);
+        Packing.extendSigns(unpackToScratch(words, firstRow, rowCount), rowCount, target);
         if (hasFlag(FrameFormat.HAS_HIGH_WORDS)) {
-            highWords.unpack(firstRow, rowCount, target + 8, 16);
-        } else {
-            extendSigns(target, rowCount);
+            setHighWords(unpackToScratch(highWords, firstRow, rowCount), rowCount, target);
         }
     }
 
@@ -108,57 +110,72 @@ final class ColumnDecoder {
         if (firstIndex < nextStringIndex) {
             rewindStrings();
         }
-        long firstAddress = nextStringAddress + sumLengths(lengths, nextStringIndex, firstIndex - nextStringIndex);
-        nextStringAddress = locateStrings(lengths, firstIndex, count, firstAddress, target);
-        nextStringIndex = firstIndex + count;
+        while (nextStringIndex < firstIndex) {
+            int skippedCount = Math.min(MAX_SKIPPED_COUNT, firstIndex - nextStringIndex);
+            nextStringAddress += sumLengths(unpackToScratch(lengths, nextStringIndex, skippedCount), skippedCount);
+            nextStringIndex += skippedCount;
+        }
+        nextStringAddress =
+                locateStrings(unpackToScratch(lengths, firstIndex, count), count, nextStringAddress, target);
+        nextStringIndex += count;
         if (nextStringAddress > stringBytes.address() + stringBytes.size()) {
             throw createCorruptionError("string lengths exceed the column's " + stringBytes.size() + " bytes");
         }
     }
 
-    private static void extendSigns(long values, int rowCount) {
+    private void decodeCodes(int firstRow, int rowCount, long target) {
+        long codes = unpackToScratch(words, firstRow, rowCount);
+        if (!areCodesValid(codes, rowCount, entryCount)) {
+            throw createCorruptionError("a code is not below the dictionary's entry count " + entryCount);
+        }
+        gatherEntries(codes, rowCount, entries.address(), target);
+    }
+
+    private long unpackToScratch(PackedLongs packed, int firstIndex, int count) {
+        scratch = memory.grow(scratch, 8L * count);
+        packed.unpack(firstIndex, count, scratch.address());
+        return scratch.address();
+    }
+
+    private static void setHighWords(long highWords, int rowCount, long target) {
         for (int row = 0; row < rowCount; row++) {
-            NativeMemory.setLong(values + 16L * row + 8, NativeMemory.getLong(values + 16L * row) >> 63);
+            NativeMemory.setLong(target + 16L * row + 8, NativeMemory.getLong(highWords + 8L * row));
         }
     }
 
-    private static long sumLengths(PackedLongs lengths, int firstIndex, int count) {
-        long mask = Packing.getMask(lengths.width());
-        long source = lengths.getAddress(firstIndex);
+    private static long sumLengths(long lengths, int count) {
         long byteCount = 0;
         for (int index = 0; index < count; index++) {
-            byteCount += (lengths.base() + (NativeMemory.getLong(source) & mask)) & Integer.MAX_VALUE;
-            source += lengths.width();
+            byteCount += NativeMemory.getLong(lengths + 8L * index) & Integer.MAX_VALUE;
         }
         return byteCount;
     }
 
     /** Returns the end address. No length is negative, so one check of that address covers every string. */
-    private static long locateStrings(PackedLongs lengths, int firstIndex, int count, long address, long target) {
-        long mask = Packing.getMask(lengths.width());
-        long source = lengths.getAddress(firstIndex);
+    private static long locateStrings(long lengths, int count, long address, long target) {
         for (int index = 0; index < count; index++) {
-            long length = (lengths.base() + (NativeMemory.getLong(source) & mask)) & Integer.MAX_VALUE;
+            long length = NativeMemory.getLong(lengths + 8L * index) & Integer.MAX_VALUE;
             NativeMemory.setLong(target + 16L * index, address);
             NativeMemory.setLong(target + 16L * index + 8, length);
             address += length;
-            source += lengths.width();
         }
         return address;
     }
 
-    private static void decodeCodes(
-            PackedLongs codes, int firstRow, int rowCount, long entries, int entryCount, long target) {
-        long mask = Packing.getMask(codes.width());
-        long source = codes.getAddress(firstRow);
+    private static boolean areCodesValid(long codes, int rowCount, int entryCount) {
+        long signs = 0;
         for (int row = 0; row < rowCount; row++) {
-            long code = codes.base() + (NativeMemory.getLong(source) & mask);
-            if (code < 0 || code >= entryCount) {
-                throw createCorruptionError("code " + code + " is not below the entry count " + entryCount);
-            }
-            NativeMemory.setLong(target + 16L * row, NativeMemory.getLong(entries + 16 * code));
-            NativeMemory.setLong(target + 16L * row + 8, NativeMemory.getLong(entries + 16 * code + 8));
-            source += codes.width();
+            long code = NativeMemory.getLong(codes + 8L * row);
+            signs |= code | (entryCount - 1L - code);
+        }
+        return signs >= 0;
+    }
+
+    private static void gatherEntries(long codes, int rowCount, long entries, long target) {
+        for (int row = 0; row < rowCount; row++) {
+            long entry = entries + 16 * NativeMemory.getLong(codes + 8L * row);
+            NativeMemory.setLong(target + 16L * row, NativeMemory.getLong(entry));
+            NativeMemory.setLong(target + 16L * row + 8, NativeMemory.getLong(entry + 8));
         }
     }
 }

@@ -14,12 +14,8 @@ final class FrameReader {
     record PackedLongs(long address, int width, long base) {
         static final PackedLongs ZEROS = new PackedLongs(Strings.EMPTY_ADDRESS, 0, 0);
 
-        void unpack(int firstIndex, int count, long target, int targetStride) {
-            Packing.unpack(getAddress(firstIndex), width, base, count, target, targetStride);
-        }
-
-        long getAddress(int index) {
-            return address + (long) width * index;
+        void unpack(int firstIndex, int count, long target) {
+            Packing.unpack(address + (long) width * firstIndex, width, base, count, target);
         }
     }
 

@@ -25,13 +25,22 @@ public final class Packing {
         return width == 8 ? -1 : (1L << (8 * width)) - 1;
     }
 
-    /** Writes {@code count} longs to {@code target}, {@code targetStride} bytes apart. */
-    static void unpack(long source, int width, long base, int count, long target, int targetStride) {
-        long mask = getMask(width);
-        for (int index = 0; index < count; index++) {
-            NativeMemory.setLong(target, base + (NativeMemory.getLong(source) & mask));
-            source += width;
-            target += targetStride;
+    /** Writes {@code count} longs to {@code target}. The widths of primitive types have loops that vectorize. */
+    static void unpack(long source, int width, long base, int count, long target) {
+        switch (width) {
+            case 1 -> unpackBytes(source, base, count, target);
+            case 2 -> unpackShorts(source, base, count, target);
+            case 4 -> unpackInts(source, base, count, target);
+            default -> unpackWords(source, width, base, count, target);
+        }
+    }
+
+    /** Widens longs to the INT128 layout. */
+    public static void extendSigns(long lowWords, int rowCount, long target) {
+        for (int row = 0; row < rowCount; row++) {
+            long lowWord = NativeMemory.getLong(lowWords + 8L * row);
+            NativeMemory.setLong(target + 16L * row, lowWord);
+            NativeMemory.setLong(target + 16L * row + 8, lowWord >> 63);
         }
     }
 
@@ -54,6 +63,33 @@ public final class Packing {
             int bits = (NativeMemory.getShort(source + (index >>> 3)) >>> shift) & 0xFF;
             long selectedBits = (bits * LOW_BITS) & 0x8040201008040201L;
             NativeMemory.setLong(flags + index, ((selectedBits + 0x7F7F7F7F7F7F7F7FL) >>> 7) & LOW_BITS);
+        }
+    }
+
+    private static void unpackBytes(long source, long base, int count, long target) {
+        for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(target + 8L * index, base + (NativeMemory.getByte(source + index) & 0xFF));
+        }
+    }
+
+    private static void unpackShorts(long source, long base, int count, long target) {
+        for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(target + 8L * index, base + (NativeMemory.getShort(source + 2L * index) & 0xFFFF));
+        }
+    }
+
+    private static void unpackInts(long source, long base, int count, long target) {
+        for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(
+                    target + 8L * index, base + Integer.toUnsignedLong(NativeMemory.getInt(source + 4L * index)));
+        }
+    }
+
+    private static void unpackWords(long source, int width, long base, int count, long target) {
+        long mask = getMask(width);
+        for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(target + 8L * index, base + (NativeMemory.getLong(source) & mask));
+            source += width;
         }
     }
 

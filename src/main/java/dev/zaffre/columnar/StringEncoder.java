@@ -86,17 +86,36 @@ final class StringEncoder {
         return entryCount;
     }
 
-    /** Returns the address of the slot that holds the string, or else of a free one. */
+    /**
+     * Returns the address of the slot that holds the string, or else of a free one. Up to 16 bytes, the first and the last
+     * word identify a string of a given length, so that no branch depends on the exact length.
+     */
     private static long findSlot(long slots, long entries, long address, int length) {
-        for (long index = Strings.hash(address, length); ; index++) {
+        long firstWord = readFirstWord(address, length);
+        long lastWord = readLastWord(address, length);
+        long hash = length <= 16 ? Hashing.combine(firstWord, lastWord) : Strings.hash(address, length);
+        for (long index = hash; ; index++) {
             long slot = slots + 2 * (index & (SLOT_COUNT - 1));
             int code = NativeMemory.getShort(slot) - 1;
-            if (code < 0
-                    || (NativeMemory.getInt(entries + 16L * code + 8) == length
-                            && Strings.areEqual(NativeMemory.getLong(entries + 16L * code), address, length))) {
+            if (code < 0) {
+                return slot;
+            }
+            long entryAddress = NativeMemory.getLong(entries + 16L * code);
+            if (NativeMemory.getInt(entries + 16L * code + 8) == length
+                    && readFirstWord(entryAddress, length) == firstWord
+                    && readLastWord(entryAddress, length) == lastWord
+                    && (length <= 16 || Strings.areEqual(entryAddress, address, length))) {
                 return slot;
             }
         }
+    }
+
+    private static long readFirstWord(long address, int length) {
+        return NativeMemory.getLong(address) & Packing.getMask(Math.min(8, length));
+    }
+
+    private static long readLastWord(long address, int length) {
+        return length > 8 ? NativeMemory.getLong(address + length - 8) : 0;
     }
 
     /** Fills {@code words} and {@code entries}, and returns the number of entries. */

@@ -69,6 +69,11 @@ public final class PageCursor implements AutoCloseable {
         }
     }
 
+    /** Returns a context in the spool's pool for output buffers, which may outlive the cursor. The caller closes it. */
+    public MemoryContext createOutputMemory() {
+        return memory.getPool().createContext();
+    }
+
     @Override
     public void close() {
         memory.close();

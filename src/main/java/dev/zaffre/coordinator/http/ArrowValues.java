@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.http;
 
+import dev.zaffre.columnar.Packing;
 import dev.zaffre.memory.NativeMemory;
 
 /** Kernels that convert a vector's values to Arrow buffers. Each returns the buffer's size unless it says otherwise. */
@@ -41,11 +42,7 @@ final class ArrowValues {
     }
 
     static long writeSignExtended(long values, int rowCount, long target) {
-        for (int row = 0; row < rowCount; row++) {
-            long value = NativeMemory.getLong(values + 8L * row);
-            NativeMemory.setLong(target + 16L * row, value);
-            NativeMemory.setLong(target + 16L * row + 8, value >> 63);
-        }
+        Packing.extendSigns(values, rowCount, target);
         return 16L * rowCount;
     }
 

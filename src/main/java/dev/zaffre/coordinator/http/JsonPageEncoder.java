@@ -25,6 +25,7 @@ final class JsonPageEncoder implements PageEncoder {
     private static final long TRUE_WORD = JsonValues.toWord("true");
     private static final long FALSE_WORD = JsonValues.toWord("false");
 
+    private final JsonDates dates = new JsonDates();
     private final Page page;
     private final String prefix;
     private final String suffix;
@@ -76,7 +77,7 @@ final class JsonPageEncoder implements PageEncoder {
                 .getBytes(UTF_8);
     }
 
-    private static long encodeRow(Vector[] columns, int row, long address) {
+    private long encodeRow(Vector[] columns, int row, long address) {
         address = JsonValues.writeCharacter('[', address);
         for (Vector column : columns) {
             address = column.isNull(row) ? writeWord(NULL_WORD, 4, address) : encodeValue(column, row, address);
@@ -85,7 +86,7 @@ final class JsonPageEncoder implements PageEncoder {
         return JsonValues.writeCharacter(']', columns.length == 0 ? address : address - 1);
     }
 
-    private static long encodeValue(Vector column, int row, long address) {
+    private long encodeValue(Vector column, int row, long address) {
         return switch (column.type().kind()) {
             case BOOLEAN ->
                 column.getLong(row) != 0 ? writeWord(TRUE_WORD, 4, address) : writeWord(FALSE_WORD, 5, address);
@@ -95,8 +96,8 @@ final class JsonPageEncoder implements PageEncoder {
             case DECIMAL -> JsonValues.writeDecimal(column, row, address);
             case VARCHAR -> JsonStrings.writeString(column.getStringAddress(row), column.getStringLength(row), address);
             case VARBINARY -> writeBase64(column, row, address);
-            case DATE -> JsonValues.writeDate(column.getLong(row), address);
-            case TIMESTAMP -> JsonValues.writeTimestamp(column.getLong(row), address);
+            case DATE -> dates.writeDate(column.getLong(row), address);
+            case TIMESTAMP -> dates.writeTimestamp(column.getLong(row), address);
         };
     }
 

@@ -12,10 +12,20 @@ final class JsonStrings {
 
     private JsonStrings() {}
 
-    /** Returns the end address, and may overwrite 8 bytes after it. */
+    /** Returns the end address, and may overwrite 16 bytes after it. */
     static long writeString(long source, int length, long target) {
-        long sourceEnd = source + length;
         target = JsonValues.writeCharacter('"', target);
+        long firstWord = NativeMemory.getLong(source);
+        long secondWord = NativeMemory.getLong(source + 8);
+        NativeMemory.setLong(target, firstWord);
+        NativeMemory.setLong(target + 8, secondWord);
+        int firstCount = countPlainBytes(firstWord);
+        int plainCount = firstCount + (firstCount >>> 3) * countPlainBytes(secondWord);
+        return JsonValues.writeCharacter(
+                '"', length <= plainCount ? target + length : writeEscaped(source, source + length, target));
+    }
+
+    private static long writeEscaped(long source, long sourceEnd, long target) {
         while (source < sourceEnd) {
             long word = NativeMemory.getLong(source);
             NativeMemory.setLong(target, word);
@@ -29,7 +39,7 @@ final class JsonStrings {
                 source += sequenceLength;
             }
         }
-        return JsonValues.writeCharacter('"', target);
+        return target;
     }
 
     /** Returns how many of the word's first bytes are ASCII that needs no escape. Borrows only affect later bytes. */

@@ -6,18 +6,13 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.NativeMemory;
 import java.math.BigDecimal;
-import java.time.LocalDate;
 import java.util.Objects;
 import java.util.stream.LongStream;
 
-/** Writes numbers, dates and times as JSON. Each method returns the end address, and may overwrite 8 bytes after it. */
+/** Writes numbers as JSON. Each method returns the end address, and may overwrite 8 bytes after it. */
 final class JsonValues {
     private static final long EIGHT_DIGITS = 100_000_000;
     private static final long ASCII_ZEROS = toWord("00000000");
-    private static final long DATE_TEMPLATE = toWord("0000-00-");
-    private static final long TIME_TEMPLATE = toWord("00:00:00");
-    private static final long MICROS_PER_SECOND = 1_000_000;
-    private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
     private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10)
             .limit(Type.MAX_LONG_PRECISION + 1)
             .toArray();
@@ -73,40 +68,12 @@ final class JsonValues {
         return writeCharacter('"', address);
     }
 
-    static long writeDate(long epochDay, long address) {
-        return writeCharacter('"', writeDay(epochDay, writeCharacter('"', address)));
-    }
-
-    static long writeTimestamp(long epochMicros, long address) {
-        address = writeDay(Math.floorDiv(epochMicros, MICROS_PER_DAY), writeCharacter('"', address));
-        long micros = Math.floorMod(epochMicros, MICROS_PER_DAY);
-        int seconds = (int) (micros / MICROS_PER_SECOND);
-        long digits = splitDigits(seconds / 3600 * 1_000_000L + seconds / 60 % 60 * 1000L + seconds % 60);
-        NativeMemory.setLong(writeCharacter('T', address), digits | TIME_TEMPLATE);
-        address += 9;
-        if (micros % MICROS_PER_SECOND != 0) {
-            address = writeFraction(micros % MICROS_PER_SECOND, 6, address);
-        }
-        return writeCharacter('"', address);
-    }
-
-    private static long writeDay(long epochDay, long address) {
-        LocalDate date = LocalDate.ofEpochDay(epochDay);
-        if (date.getYear() < 0 || date.getYear() > 9999) {
-            return writeAscii(date.toString(), address);
-        }
-        NativeMemory.setLong(
-                address, splitDigits(date.getYear() * 10_000L + date.getMonthValue() * 10L) | DATE_TEMPLATE);
-        NativeMemory.setLong(address + 8, (splitDigits(date.getDayOfMonth()) | ASCII_ZEROS) >>> 48);
-        return address + 10;
-    }
-
     private static long writeSign(long value, long address) {
         return value < 0 ? writeCharacter('-', address) : address;
     }
 
     /** Writes a point and {@code digitCount} digits: the leading 1 that keeps the zeros becomes the point. */
-    private static long writeFraction(long fraction, int digitCount, long address) {
+    static long writeFraction(long fraction, int digitCount, long address) {
         long endAddress = writeMagnitude(POWERS_OF_TEN[digitCount] + fraction, address);
         writeCharacter('.', address);
         return endAddress;

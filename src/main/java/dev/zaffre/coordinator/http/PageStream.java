@@ -1,52 +1,50 @@
 package dev.zaffre.coordinator.http;
 
-import dev.zaffre.columnar.Batch;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Units;
-import dev.zaffre.common.ZaffreException;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.coordinator.query.Query;
-import dev.zaffre.memory.Buffer;
 import dev.zaffre.spool.Page;
-import dev.zaffre.spool.PageCursor;
 import dev.zaffre.transport.HttpResponses;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Sends one page as a sequence of steps, each of which encodes a chunk and hands it to the socket. Steps never overlap.
+ * Sends one page as a sequence of steps, which encode chunks and hand them to the socket. Steps never overlap.
  * They run ahead of the socket by a few chunks and then stop until a write completes, so a slow reader holds no thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the stream.
 final class PageStream {
-    private static final int MIN_CHUNK_SIZE = 128 << 10;
+    private static final long STEP_NANOS = 2_000_000;
     private static final int MAX_UNSENT_CHUNK_COUNT = 4;
 
     private final Query query;
-    private final PageCursor cursor;
-    private final PageEncoder encoder;
+    private final PageBody body;
     private final HttpResponse response;
     private final Channel channel;
     private final Executor executor;
-    private final AtomicInteger unsentChunkCount = new AtomicInteger();
     private final Runnable failureListener = this::abortConnection;
     private boolean isResponseStarted;
     /** Whether the socket has taken the last chunk. Confined to the channel's event loop. */
     private boolean isResponseSent;
 
+    @GuardedBy("this")
+    private int unsentChunkCount;
+
+    @GuardedBy("this")
+    private boolean isPaused;
+
     /** {@code response} has the status line; the stream adds the headers of the page. */
     PageStream(Query query, Page page, PageEncoder encoder, HttpResponse response, Channel channel, Executor executor) {
         this.query = query;
-        this.cursor = query.openCursor(page);
-        this.encoder = encoder;
+        this.body = new PageBody(query.openCursor(page), encoder);
         this.response = response;
         this.channel = channel;
         this.executor = executor;
@@ -61,97 +59,77 @@ final class PageStream {
     }
 
     private void runStep() {
-        if (!channel.isActive()) {
-            releaseResources();
-            return;
-        }
-        ByteBuf chunk;
+        long endNanos = System.nanoTime() + STEP_NANOS;
         try {
-            chunk = encodeChunk();
+            while (sendChunk()) {
+                if (System.nanoTime() - endNanos > 0) {
+                    scheduleStep();
+                    return;
+                }
+            }
         } catch (RuntimeException | Error e) {
             releaseResources();
             reportFailure(e);
-            return;
         }
+    }
+
+    /** Returns whether the next chunk can follow at once. */
+    private boolean sendChunk() {
+        if (!channel.isActive()) {
+            releaseResources();
+            return false;
+        }
+        ByteBuf chunk = body.encodeChunk();
         query.recordActivity();
         if (!isResponseStarted) {
             startResponse(chunk);
         }
-        if (cursor.hasNextBatch()) {
-            sendChunk(chunk);
-        } else {
+        if (body.isFinished()) {
             sendLastChunk(chunk);
+            return false;
         }
-    }
-
-    private ByteBuf encodeChunk() {
-        CompositeByteBuf chunk = channel.alloc().compositeDirectBuffer(Integer.MAX_VALUE);
-        try {
-            if (!isResponseStarted) {
-                chunk.addComponent(true, copyToDirect(encoder.encodeHeader()));
+        channel.writeAndFlush(new DefaultHttpContent(chunk)).addListener(_ -> {
+            if (removeUnsentChunk()) {
+                scheduleStep();
             }
-            while (cursor.hasNextBatch() && chunk.readableBytes() < MIN_CHUNK_SIZE) {
-                chunk.addComponent(true, encodeBatch(cursor.readBatch()));
-            }
-            return cursor.hasNextBatch() ? chunk : chunk.addComponent(true, copyToDirect(encoder.encodeTrailer()));
-        } catch (RuntimeException | Error e) {
-            chunk.release();
-            throw e;
-        }
+        });
+        return addUnsentChunk();
     }
 
-    private ByteBuf encodeBatch(Batch batch) {
-        long maxSize = encoder.getMaxEncodedSize(batch);
-        if (maxSize > Integer.MAX_VALUE / 2) {
-            throw new ZaffreException(
-                    ErrorCode.PAGE_TOO_LARGE,
-                    "One row may take %s as %s, and the limit is 1GB"
-                            .formatted(Units.formatSize(maxSize), encoder.getContentType()));
-        }
-        ByteBuf bytes = channel.alloc().directBuffer((int) maxSize);
-        try {
-            long address = Buffer.wrap(bytes.nioBuffer(0, (int) maxSize)).address();
-            return bytes.writerIndex((int) (encoder.encodeBatch(batch, address) - address));
-        } catch (RuntimeException | Error e) {
-            bytes.release();
-            throw e;
-        }
+    /** Returns whether the stream goes on. It is called after the write is queued, so that a resumed step follows it. */
+    private synchronized boolean addUnsentChunk() {
+        isPaused = ++unsentChunkCount >= MAX_UNSENT_CHUNK_COUNT;
+        return !isPaused;
     }
 
-    private ByteBuf copyToDirect(byte[] bytes) {
-        return channel.alloc().directBuffer(bytes.length).writeBytes(bytes);
+    /** Returns whether the stream resumes. */
+    private synchronized boolean removeUnsentChunk() {
+        unsentChunkCount--;
+        boolean resumes = isPaused && unsentChunkCount <= MAX_UNSENT_CHUNK_COUNT / 2;
+        isPaused &= !resumes;
+        return resumes;
     }
 
     private void startResponse(ByteBuf firstChunk) {
         isResponseStarted = true;
-        if (cursor.hasNextBatch()) {
-            HttpUtil.setTransferEncodingChunked(response, true);
-            query.addFailureListener(failureListener);
-        } else {
+        if (body.isFinished()) {
             HttpUtil.setContentLength(response, firstChunk.readableBytes());
+        } else {
+            // HTTP/1.0 has no chunks: there, the server closes the connection after the body.
+            HttpUtil.setTransferEncodingChunked(
+                    response, !response.protocolVersion().equals(HttpVersion.HTTP_1_0));
+            query.addFailureListener(failureListener);
         }
         channel.write(response);
     }
 
-    /** The count rises after the write is queued, so that whichever side schedules the next step keeps the order. */
-    private void sendChunk(ByteBuf chunk) {
-        channel.writeAndFlush(new DefaultHttpContent(chunk)).addListener(_ -> {
-            if (unsentChunkCount.getAndDecrement() == MAX_UNSENT_CHUNK_COUNT) {
-                scheduleStep();
-            }
-        });
-        if (unsentChunkCount.incrementAndGet() < MAX_UNSENT_CHUNK_COUNT) {
-            scheduleStep();
-        }
-    }
-
     private void sendLastChunk(ByteBuf chunk) {
-        cursor.close();
-        channel.writeAndFlush(
-                new DefaultLastHttpContent(chunk), channel.newPromise().addListener(_ -> {
-                    isResponseSent = true;
-                    query.removeFailureListener(failureListener);
-                }));
+        ChannelPromise promise = channel.newPromise().addListener(_ -> {
+            isResponseSent = true;
+            query.removeFailureListener(failureListener);
+        });
+        channel.writeAndFlush(new DefaultLastHttpContent(chunk), promise);
+        body.close();
     }
 
     private void reportFailure(Throwable failure) {
@@ -173,7 +151,7 @@ final class PageStream {
     }
 
     private void releaseResources() {
-        cursor.close();
+        body.close();
         query.removeFailureListener(failureListener);
     }
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.http;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
@@ -10,6 +11,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.spool.NumberedRows;
 import dev.zaffre.spool.Page;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -181,15 +183,24 @@ public final class SpoolBenchmark {
         return frame.slice(0, encoder.encode(batch, frame));
     }
 
-    /** Prints, in millions, what {@code run} counts for each second: each run after one warm-up, in ascending order. */
+    /**
+     * Prints, in millions, what {@code run} counts for each second of wall time and of the process's CPU time: each run
+     * after one warm-up, in ascending order.
+     */
     private static void measureRate(String name, Callable<Long> run) throws Exception {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         run.call();
-        double[] rates = new double[REPETITION_COUNT];
-        for (int index = 0; index < rates.length; index++) {
+        double[] wallRates = new double[REPETITION_COUNT];
+        double[] cpuRates = new double[REPETITION_COUNT];
+        for (int index = 0; index < REPETITION_COUNT; index++) {
+            long startCpuNanos = system.getProcessCpuTime();
             long startNanos = System.nanoTime();
-            rates[index] = Math.round(run.call() * 1e5 / (System.nanoTime() - startNanos)) / 100.0;
+            long count = run.call();
+            wallRates[index] = Math.round(count * 1e5 / (System.nanoTime() - startNanos)) / 100.0;
+            cpuRates[index] = Math.round(count * 1e4 / (system.getProcessCpuTime() - startCpuNanos)) / 10.0;
         }
-        Arrays.sort(rates);
-        System.out.println(name + ": " + Arrays.toString(rates));
+        Arrays.sort(wallRates);
+        Arrays.sort(cpuRates);
+        System.out.println(name + ": " + Arrays.toString(wallRates) + ", for each core " + Arrays.toString(cpuRates));
     }
 }
