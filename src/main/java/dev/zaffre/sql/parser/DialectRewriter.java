@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Rewrites PostgreSQL's spelling into a subset that Calcite parses correctly. Names are quoted, strings are left empty
+ * Rewrites PostgreSQL's spelling into a subset that Calcite parses correctly. Names are quoted, strings become their line number
  * (their content stays in the token), functions with keyword arguments become ordinary calls, and every cast becomes
  * the subscript {@code [0]}, which has the precedence of {@code ::}.
  */
@@ -60,7 +60,7 @@ final class DialectRewriter {
         switch (token.kind()) {
             case WORD -> rewriteWord(token);
             case QUOTED_NAME -> emitName(token.text(), token);
-            case STRING, BINARY_STRING -> emit("''", token);
+            case STRING, BINARY_STRING -> emitString(token);
             case NUMBER -> emit(token.text(), token);
             case SYMBOL -> rewriteSymbol(token);
             case END -> emit(";", token);
@@ -152,7 +152,7 @@ final class DialectRewriter {
         }
         if (LITERAL_TYPES.contains(word.text()) && value.kind() == Token.Kind.STRING) {
             index++;
-            emit("''", value);
+            emitString(value);
             emitCast(new TypeName(word.text(), List.of()), word);
             return true;
         }
@@ -177,7 +177,7 @@ final class DialectRewriter {
             // The precision of the leading field, as in INTERVAL '90' DAY (3), has no effect.
             index += 3;
         }
-        emit("''", new Token(Token.Kind.STRING, text, value.position()));
+        emitString(new Token(Token.Kind.STRING, text, value.position()));
         emitCast(new TypeName("interval", List.of()), word);
         return true;
     }
@@ -195,7 +195,7 @@ final class DialectRewriter {
         emitName(word.is("trim") ? readTrimFunctionName() : word.text(), word);
         emit("(", word);
         if (word.is("extract") && peek(0).kind() == Token.Kind.WORD) {
-            emit("''", tokens.get(index++));
+            emitString(tokens.get(index++));
         }
         return true;
     }
@@ -271,6 +271,10 @@ final class DialectRewriter {
             throw token.position().createError(ErrorCode.INVALID_SQL, "A name is empty or contains a line break");
         }
         emit('"' + name.replace("\"", "\"\"") + '"', token);
+    }
+
+    private void emitString(Token token) {
+        emit("'" + (lines.size() + 1) + "'", token);
     }
 
     private void emitCast(TypeName target, Token token) {

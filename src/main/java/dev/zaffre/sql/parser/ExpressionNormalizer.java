@@ -177,7 +177,9 @@ final class ExpressionNormalizer {
         Literal value = switch (literal.getTypeName()) {
             case NULL -> new Literal(Type.VARCHAR, null);
             case BOOLEAN -> Literal.of(Type.BOOLEAN, literal.getValue());
-            case CHAR -> readString(token);
+            case CHAR ->
+                readString(source.getLine(Integer.parseInt(literal.getValueAs(String.class)))
+                        .token());
             default -> readNumber((SqlNumericLiteral) literal, token);
         };
         return constants
