@@ -1,0 +1,74 @@
+# Hash aggregation
+
+## Problem
+
+One operator must serve 40 groups by a dictionary column, 20,000 groups by two, and millions of groups by a nullable
+BIGINT, and must finish in any amount of memory. The targets were 3 ns a row for 20,000 groups and 15 ns for 3M.
+
+## How it was measured
+
+`dev.zaffre.execution.OperatorBenchmark`, five repetitions, `count(*)` and a decimal sum. The machine was a 32-core
+virtual machine shared with other builds and benchmarks, at load averages from 3 to 35. The same code varied by a
+factor of two between runs, so differences below about 20% mean nothing.
+
+The roofline on that machine, under load, for random 8-byte loads:
+
+| working set | independent loads | dependent loads |
+| --- | --- | --- |
+| 2 MB | 2 ns | 18 ns |
+| 4 MB | 3 to 8 ns | 122 ns |
+| 128 MB | 13 to 15 ns | 237 ns |
+
+The shared L3 cache is worth about 2 MB. One cache line for each row already costs the whole 15 ns target, and a miss
+that overlaps no other costs fifteen times as much.
+
+## Design
+
+- A group is one row that holds its keys and all its states: 32 bytes for a nullable BIGINT, a count and a decimal sum.
+  A sum of longs is a long and an int that counts overflows. Rows are in pages and never move.
+- The index holds a 32-bit tag and a 32-bit group id. The tag's high bits choose the slot, so rehashing and writing one
+  hash partition are sequential scans that read no key. A table with rows in its slots would miss once instead of twice
+  for each row; it was not built, because growth would move every state and most rows of the workload's large
+  aggregation create a group, which is a sequential write here.
+- Keys are stored and verified a column at a time, so there is one code path for any number and type of keys.
+- Dictionary codes and small integers index an array of group addresses. It is only a cache in front of the hash index,
+  so a dictionary that changes or turns flat needs no conversion of state.
+- A partial aggregation looks at its recent hit rate when its index must grow beyond 24K groups. It grows at 30% or
+  more, or when the estimated number of keys is below the rows seen so far; below 10% it passes rows through for a
+  while; otherwise it flushes. These thresholds are reasoned, not tuned.
+- A final aggregation spills its groups as partial results to 32 partitions, and merges each with a new seed.
+
+## What was tried
+
+| change | shape | median ns a row, before | after | kept |
+| --- | --- | --- | --- | --- |
+| `Unsafe` instead of `MemorySegment` accessors | 3M groups | 95 | 106 | no |
+| A loop that only loads each row, before verification | 3M groups | 95 to 117 | 82 | yes |
+| Batches of 256 to 1,024 rows instead of 4,096, for the TLB | 3M groups | 82 | 82 to 87 | no |
+| Probing within one cache line first, and prefetching string bytes | 3M groups | 82 | 93, at a higher load | yes, unproven |
+| One load in each prefetch loop instead of two | 3M groups | 95 | 85 | yes |
+| Unrolling the count loop by hand | 40 groups, the loop alone, best case | 0.37 | 0.45 | no |
+| Kernels for a single group | no keys | 3.3 to 5.5 | 0.5 | yes |
+| Hashing only the first row of each key that the array misses | 10,000 rows, best case | 17 | 9.5 | yes |
+
+The first guess for the distance to the targets was the cost of bounds checks. It was wrong: the time is in cache misses
+and in cores shared with other threads.
+
+## Results
+
+Load average 32 to 35.
+
+| shape | minimum ns a row | median |
+| --- | --- | --- |
+| No keys | 0.3 | 0.5 |
+| 40 groups, dictionary | 3.8 | 5.7 |
+| 20,000 groups, two dictionaries | 9.6 | 12 |
+| 60,000 groups, flat strings | 82 | 121 |
+| 3M groups of 25M rows, final | 65 | 77 |
+| The same, partial (4.9M rows out) | 60 | 87 |
+| Distinct keys, partial | 8.9 | 12 |
+| 20M groups, five tasks in 512 MB | 245 | 607 |
+| 4M groups in 16 MB | 206 | 269 |
+
+Both targets are missed. The best run of 20,000 groups, at load 9, had a median of 6.9 ns. Flat string keys miss three
+times for each row (index, row, bytes); storing short strings in the row is the next thing to try.
