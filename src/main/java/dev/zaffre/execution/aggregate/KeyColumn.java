@@ -78,7 +78,7 @@ final class KeyColumn {
 
     /** Returns 0 for NULL, and -1 otherwise. */
     private static long getPresenceMask(@Nullable Buffer nulls, int row) {
-        return nulls == null ? -1 : nulls.getByte(row) - 1;
+        return nulls == null ? -1 : nulls.getByte(row) - 1L;
     }
 
     private void storeWords(int[] rows, int count, long[] groups, long wordCount, int wordIndex) {

@@ -69,7 +69,7 @@ record KeyRange(@Nullable Dictionary dictionary, long minimum, long maximum) {
             Buffer values, Buffer nulls, int rowCount, long minimum, long maxDistance, long[] indexes) {
         long violations = 0;
         for (int row = 0; row < rowCount; row++) {
-            long presenceMask = nulls.getByte(row) - 1;
+            long presenceMask = nulls.getByte(row) - 1L;
             long distance = (values.getLong(row) - minimum) & presenceMask;
             violations |= distance | (maxDistance - distance);
             indexes[row] = indexes[row] * (maxDistance + 2) + distance - presenceMask;

@@ -32,7 +32,8 @@ final class ReductionPolicy {
 
     /** Returns whether the table may grow its index. If not, the caller flushes it. */
     boolean decideGrowth(int groupCount) {
-        double hitRate = 1 - (groupCount - windowStartGroupCount) / Math.max(1.0, totalRowCount - windowStartRowCount);
+        long windowRowCount = Math.max(1, totalRowCount - windowStartRowCount);
+        double hitRate = 1 - (double) (groupCount - windowStartGroupCount) / windowRowCount;
         windowStartRowCount = totalRowCount;
         windowStartGroupCount = groupCount;
         // Uniform keys have about groupCount / hitRate values. Assume that as many rows follow as have been seen.

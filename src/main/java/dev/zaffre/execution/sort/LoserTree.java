@@ -80,12 +80,12 @@ final class LoserTree {
         secondWords[inputIndex] = hasRow ? input.secondWords[input.nextRow] : Long.MAX_VALUE;
     }
 
-    /** Returns -1 if input {@code left} sorts before {@code right}, whose first word is the same, and 0 otherwise. */
-    private long getTieMask(int left, int right) {
-        if (secondWords[left] != secondWords[right]) {
-            return KeyWords.getLessMask(secondWords[left], secondWords[right]);
+    /** Returns -1 if input {@code index} sorts before {@code otherIndex}, whose first word is the same, and 0 otherwise. */
+    private long getTieMask(int index, int otherIndex) {
+        if (secondWords[index] != secondWords[otherIndex]) {
+            return KeyWords.getLessMask(secondWords[index], secondWords[otherIndex]);
         }
-        return isRowBefore(inputs[left], inputs[right]) ? -1 : 0;
+        return isRowBefore(inputs[index], inputs[otherIndex]) ? -1 : 0;
     }
 
     private boolean isRowBefore(MergeInput left, MergeInput right) {
