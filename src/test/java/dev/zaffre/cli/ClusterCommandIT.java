@@ -1,0 +1,132 @@
+package dev.zaffre.cli;
+
+import static dev.zaffre.testing.ZaffreCommand.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.bench.data.DatasetGenerator;
+import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.data.Shard;
+import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.cli.cluster.NodeEntry;
+import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.testing.ZaffreCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandIT {
+    @TempDir
+    private static Path dataDirectory;
+
+    @TempDir
+    private Path stateDirectory;
+
+    @BeforeAll
+    static void generateDataset() throws IOException {
+        new DatasetGenerator(new DatasetSpec(1, 100_000, 5000, 10_000), Shard.WHOLE).generate(dataDirectory, 2);
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        runCluster("stop").assertSuccess();
+    }
+
+    @Test
+    void servesTheWorkloadAcrossRestartsOfANodeAndOfTheCluster() throws Exception {
+        startCluster("customer_id").assertSuccess();
+        assertThat(run("bench", "single", "--state-dir", stateDirectory, "--runs=1", "--rows=20000")
+                        .assertSuccess())
+                .contains("9 checked against the oracle, 0 wrong");
+        assertThat(startCluster("customer_id").errorOutput()).contains("already running");
+
+        NodeEntry oldWorker = readFirstWorker();
+        sendSignal("KILL", oldWorker);
+        Files.move(Path.of(oldWorker.directory()), stateDirectory.resolve("lost-disk"));
+        assertThat(runCluster("status").output()).containsPattern("worker-0 +\\| stopped");
+        run("cluster", "restart-node", "worker-0", "--state-dir", stateDirectory)
+                .assertSuccess();
+        assertThat(readFirstWorker().pid()).isNotEqualTo(oldWorker.pid());
+        assertThat(readFirstWorker().httpUrl()).isEqualTo(oldWorker.httpUrl());
+        runCluster("status").assertSuccess();
+        assertSalesAreCounted();
+
+        sendSignal("STOP", readFirstWorker());
+        assertThat(runCluster("status").output()).containsPattern("worker-0 +\\| paused");
+        runCluster("stop").assertSuccess();
+        assertAllStopped();
+        startCluster("customer_id").assertSuccess();
+        assertSalesAreCounted();
+    }
+
+    @Test
+    void aNodeThatFailsToStartReportsItsErrorAndStopsTheOthers() throws Exception {
+        ZaffreCommand start = startCluster("missing_column");
+
+        assertThat(start.exitCode()).isOne();
+        assertThat(start.errorOutput())
+                .contains("lookup-simulator-0 failed to start", "missing_column")
+                .doesNotContain("\tat ");
+        assertAllStopped();
+    }
+
+    @Test
+    void stopSparesAProcessThatReusedANodesPid() throws Exception {
+        startCluster("missing_column");
+        Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();
+        try {
+            Path file = stateDirectory.resolve("cluster.json");
+            Files.writeString(
+                    file, Files.readString(file).replaceAll("\"pid\" : \\d+", "\"pid\" : " + unrelatedProcess.pid()));
+            assertThat(readFirstWorker().pid()).isEqualTo(unrelatedProcess.pid());
+
+            runCluster("stop").assertSuccess();
+
+            assertThat(unrelatedProcess.isAlive()).isTrue();
+        } finally {
+            unrelatedProcess.destroy();
+        }
+    }
+
+    private ZaffreCommand startCluster(String keyColumn) throws Exception {
+        return run(
+                "cluster",
+                "start",
+                "--data",
+                dataDirectory,
+                "--state-dir",
+                stateDirectory,
+                "--port=0",
+                "--workers=2",
+                "--lookup-table=customer_profile:" + keyColumn);
+    }
+
+    private ZaffreCommand runCluster(String command) throws Exception {
+        return run("cluster", command, "--state-dir", stateDirectory);
+    }
+
+    private void assertSalesAreCounted() throws Exception {
+        Object url = ClusterState.read(stateDirectory).getCoordinatorUrls().getFirst();
+        assertThat(run("sql", "--url", url, "--format=csv", "--execute", "SELECT count(*) AS n FROM sales")
+                        .assertSuccess())
+                .isEqualTo("n\n100000\n");
+    }
+
+    private void assertAllStopped() throws Exception {
+        assertThat(runCluster("status").output().lines().skip(2)).hasSize(4).allMatch(line -> line.contains("stopped"));
+    }
+
+    private NodeEntry readFirstWorker() throws IOException {
+        return ClusterState.read(stateDirectory).getNodes(Role.WORKER).getFirst();
+    }
+
+    private static void sendSignal(String signal, NodeEntry node) throws Exception {
+        assertThat(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + node.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}
