@@ -23,26 +23,33 @@ final class BucketTable implements WordTable {
     private static final int ATTEMPT_BITS = 4;
     private static final int MAX_ATTEMPT_COUNT = 1 << ATTEMPT_BITS;
     private static final int ROWS_PER_BUCKET = 5;
-    /** The buckets of this many lookups stay in the L1 cache between two passes. */
-    private static final int BLOCK_SIZE = 256;
+    /** The buckets of this many lookups stay in the CPU cache between two passes. */
+    private static final int BLOCK_SIZE = 1024;
 
     private static final long TAG_LOW_BITS = 0x0001010101010101L;
+    private static final long LAST_TAG_MASK = 0x00FF000000000000L;
     private static final long TAG_HIGH_BITS = 0x0080808080808080L;
+    /** Shifted left by {@code i} bytes, its top byte is the offset of slot {@code i}. */
+    private static final long SLOT_OFFSETS = 0x0008101820283000L;
     private static final long MULTIPLIER = 0xD6E8FEB86659FD93L;
     private static final long INVERSE_MULTIPLIER = 0xCFEE444D8B59A89BL;
 
     /** The intermediate results of one thread's lookups. */
     static final class Scratch {
         private final long[] hashes;
-        private final long[] controls;
-        private final long[] pendingWords;
+        private final long[] addresses;
+private final long[] controls;
+private final long[] slots;
+        final long[] pendingWords;
         private final int[] pendingIndexes;
         private final int[] continuedIndexes;
         private final int[] attemptRows;
 
         Scratch(int capacity) {
             hashes = new long[Math.min(capacity, BLOCK_SIZE)];
-            controls = new long[hashes.length];
+            addresses = new long[hashes.length];
+controls = new long[hashes.length];
+slots = new long[hashes.length];
             pendingWords = new long[capacity];
             pendingIndexes = new int[capacity];
             continuedIndexes = new int[capacity];
@@ -92,8 +99,7 @@ final class BucketTable implements WordTable {
         int duplicateCount = 0;
         for (int start = 0; start < count; start += BLOCK_SIZE) {
             int blockSize = Math.min(BLOCK_SIZE, count - start);
-            hashWords(words, start, blockSize, getSalt(0), scratch.hashes);
-            loadControls(scratch.hashes, blockSize, scratch.controls);
+            prefetchForInsert(words, start, blockSize, scratch);
             for (int index = start; index < start + blockSize; index++) {
                 int result = insertWord(words[index], rows[index]);
                 if (result < 0) {
@@ -107,81 +113,137 @@ final class BucketTable implements WordTable {
 
     @Override
     public void forEachWord(Buffer rowBitmap, LongConsumer action) {
-        long rowMask = (1L << rowBits) - 1;
-        for (long bucket = 0; bucket < bucketCount; bucket++) {
-            for (int slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
-                long slot = NativeMemory.getLong(address + bucket * BUCKET_SIZE + 8L * slotIndex);
-                int rowPlusOne = (int) (slot & rowMask);
-                if ((Bitmaps.getBit(rowBitmap, Math.max(0, rowPlusOne - 1)) & Math.min(1, rowPlusOne)) != 0) {
-                    action.accept(recoverWord(bucket, slotIndex, slot));
-                }
+        int[] slotIndexes = new int[BLOCK_SIZE * SLOT_COUNT];
+        for (long firstBucket = 0; firstBucket < bucketCount; firstBucket += BLOCK_SIZE) {
+            int count = (int) Math.min(BLOCK_SIZE, bucketCount - firstBucket);
+            int selectedCount = selectSlots(getBucketAddress(firstBucket), count, rowBitmap, slotIndexes);
+            for (int index = 0; index < selectedCount; index++) {
+                action.accept(recoverWord(firstBucket + slotIndexes[index] / 8, slotIndexes[index] % 8));
             }
         }
     }
 
-    /** Looks at one bucket for each word, and returns the number of {@code continuedIndexes}, which need another. */
+    /** Stores the indexes of the words after {@code firstAddress} that are slots with a row in {@code rowBitmap}. */
+    private int selectSlots(long firstAddress, int blockBucketCount, Buffer rowBitmap, int[] slotIndexes) {
+        int rowMask = (int) ((1L << rowBits) - 1);
+        int count = 0;
+        for (int bucketStart = 0; bucketStart < 8 * blockBucketCount; bucketStart += 8) {
+            for (int index = bucketStart; index < bucketStart + SLOT_COUNT; index++) {
+                int row = (NativeMemory.getInt(firstAddress + 8L * index) & rowMask) - 1;
+                int usedMask = ~row >> 31;
+                slotIndexes[count] = index;
+                count += Bitmaps.getBit(rowBitmap, row & usedMask) & usedMask;
+            }
+        }
+        return count;
+    }
+
+    /**
+     * Looks at one bucket for each word, and returns the number of {@code continuedIndexes}, which need another. Passes that
+     * load are short, so that their cache misses overlap, and the others have no loads, so that they are vectorized.
+     */
     private int runAttempt(int attempt, long[] words, int count, int[] rows, Scratch scratch) {
         int continuedCount = 0;
         for (int start = 0; start < count; start += BLOCK_SIZE) {
             int blockSize = Math.min(BLOCK_SIZE, count - start);
-            hashWords(words, start, blockSize, getSalt(attempt), scratch.hashes);
-            loadControls(scratch.hashes, blockSize, scratch.controls);
-            continuedCount = compareSlots(attempt, start, blockSize, rows, scratch, continuedCount);
+            loadControls(attempt, words, start, blockSize, scratch);
+            locateSlots(scratch.hashes, scratch.controls, blockSize, scratch.addresses);
+            loadWords(scratch.addresses, blockSize, scratch.slots);
+            compareSlots(scratch.hashes, scratch.controls, blockSize, attempt, rowBits, scratch.slots);
+            continuedCount = storeRows(scratch.slots, blockSize, start, rows, scratch.continuedIndexes, continuedCount);
         }
         return continuedCount;
     }
 
-    private static void hashWords(long[] words, int start, int count, long salt, long[] hashes) {
+    private void loadControls(int attempt, long[] words, int start, int count, Scratch scratch) {
+        System.arraycopy(words, start, scratch.hashes, 0, count);
+        hashWords(scratch.hashes, count, getSalt(attempt));
+        locateControls(scratch.hashes, count, address + CONTROL_OFFSET, bucketCount, scratch.addresses);
+        loadWords(scratch.addresses, count, scratch.controls);
+    }
+
+    private static void hashWords(long[] words, int count, long salt) {
         for (int index = 0; index < count; index++) {
-            hashes[index] = mix(words[start + index] + salt, MULTIPLIER);
+            words[index] = mix(words[index] + salt, MULTIPLIER);
         }
     }
 
-    /** The loop is short so that many cache misses overlap. */
-    private void loadControls(long[] hashes, int count, long[] controls) {
+    private static void locateControls(long[] hashes, int count, long firstAddress, long bucketCount, long[] addresses) {
         for (int index = 0; index < count; index++) {
-            controls[index] = NativeMemory.getLong(getBucketAddress(hashes[index]) + CONTROL_OFFSET);
+            addresses[index] = firstAddress + getBucket(hashes[index], bucketCount) * BUCKET_SIZE;
         }
     }
 
-    private int compareSlots(int attempt, int start, int count, int[] rows, Scratch scratch, int firstContinuedIndex) {
-        long[] hashes = scratch.hashes;
-        long[] controls = scratch.controls;
-        int[] continuedIndexes = scratch.continuedIndexes;
-        int continuedCount = firstContinuedIndex;
+    private static void loadWords(long[] addresses, int count, long[] target) {
         for (int index = 0; index < count; index++) {
-            long hash = hashes[index];
-            long control = controls[index];
-            long tagMatches = matchTags(control, hash);
-            long slot = NativeMemory.getLong(getBucketAddress(hash) + getSlotOffset(tagMatches));
-            long difference = slot ^ encodeSlot(hash, attempt);
-            long matchMask = (-tagMatches & ((difference >>> rowBits) - 1)) >> 63;
-            int row = (int) (difference & matchMask) - 1;
-            rows[start + index] = row;
+            target[index] = NativeMemory.getLong(addresses[index]);
+        }
+    }
+
+    /** Moves each address from the control word to the slot with the hash's tag, or to any slot if there is none. */
+    private static void locateSlots(long[] hashes, long[] controls, int count, long[] addresses) {
+        for (int index = 0; index < count; index++) {
+            addresses[index] += getSlotOffset(matchTags(controls[index], hashes[index])) - CONTROL_OFFSET;
+        }
+    }
+
+    /** Replaces each slot by its row plus one if it matches, and otherwise by 0 or, if the lookup continues, by the sign bit. */
+    private static void compareSlots(long[] hashes, long[] controls, int count, long attempt, int rowBits, long[] slots) {
+        for (int index = 0; index < count; index++) {
+            long difference = slots[index] ^ encodeSlot(hashes[index], attempt, rowBits);
+            long matchMask = (-matchTags(controls[index], hashes[index]) & ((difference >>> rowBits) - 1)) >> 63;
+            slots[index] = difference & matchMask;
+        }
+        for (int index = 0; index < count; index++) {
+            long overflowed = ((~controls[index] & getOverflowMask(hashes[index])) >>> 1) - 1;
+            slots[index] |= (slots[index] - 1) & overflowed & Long.MIN_VALUE;
+        }
+    }
+
+    private static int storeRows(long[] results, int count, int start, int[] rows, int[] continuedIndexes, int firstIndex) {
+        int continuedCount = firstIndex;
+        for (int index = 0; index < count; index++) {
+            rows[start + index] = (int) results[index] - 1;
             continuedIndexes[continuedCount] = start + index;
-            continuedCount += (int) (control >>> getOverflowBit(hash)) & (row >>> 31);
+            continuedCount += (int) (results[index] >>> 63);
         }
         return continuedCount;
+    }
+
+    /** Loads the buckets that inserts are likely to visit. Inserts run one by one, so that batch sizes do not affect the table. */
+    private void prefetchForInsert(long[] words, int start, int count, Scratch scratch) {
+        long[] pendingWords = scratch.pendingWords;
+        System.arraycopy(words, start, pendingWords, 0, count);
+        int pendingCount = count;
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && pendingCount > 0; attempt++) {
+            loadControls(attempt, pendingWords, 0, pendingCount, scratch);
+            int fullCount = 0;
+            for (int index = 0; index < pendingCount; index++) {
+                pendingWords[fullCount] = pendingWords[index];
+                fullCount += (int) (-(scratch.controls[index] & LAST_TAG_MASK) >>> 63);
+            }
+            pendingCount = fullCount;
+        }
     }
 
     /** Returns 0 for a new word, 1 for a duplicate and -1 if every attempt overflows. */
     private int insertWord(long word, int row) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             long hash = mix(word + getSalt(attempt), MULTIPLIER);
-            long bucketAddress = getBucketAddress(hash);
+            long bucketAddress = getBucketAddress(getBucket(hash, bucketCount));
             long control = NativeMemory.getLong(bucketAddress + CONTROL_OFFSET);
             long tagMatches = matchTags(control, hash);
             long slot = tagMatches == 0 ? 0 : NativeMemory.getLong(bucketAddress + getSlotOffset(tagMatches));
-            if (slot != 0 && (slot ^ encodeSlot(hash, attempt)) >>> rowBits == 0) {
+            if (slot != 0 && (slot ^ encodeSlot(hash, attempt, rowBits)) >>> rowBits == 0) {
                 return 1;
             }
             int usedCount = countUsedSlots(bucketAddress, control);
             if (slot == 0 && usedCount < SLOT_COUNT) {
-                NativeMemory.setLong(bucketAddress + 8L * usedCount, encodeSlot(hash, attempt) | (row + 1));
+                NativeMemory.setLong(bucketAddress + 8L * usedCount, encodeSlot(hash, attempt, rowBits) | (row + 1));
                 NativeMemory.setLong(bucketAddress + CONTROL_OFFSET, control | ((hash & 0xFF) << (8 * usedCount)));
                 return 0;
             }
-            NativeMemory.setLong(bucketAddress + CONTROL_OFFSET, control | 1L << getOverflowBit(hash));
+            NativeMemory.setLong(bucketAddress + CONTROL_OFFSET, control | getOverflowMask(hash));
         }
         return -1;
     }
@@ -193,8 +255,9 @@ final class BucketTable implements WordTable {
         return hasZeroTag ? taggedCount + 1 : taggedCount;
     }
 
-    private long recoverWord(long bucket, int slotIndex, long slot) {
-        long tag = NativeMemory.getByte(address + bucket * BUCKET_SIZE + CONTROL_OFFSET + slotIndex) & 0xFF;
+    private long recoverWord(long bucket, int slotIndex) {
+        long slot = NativeMemory.getLong(getBucketAddress(bucket) + 8L * slotIndex);
+        long tag = NativeMemory.getByte(getBucketAddress(bucket) + CONTROL_OFFSET + slotIndex) & 0xFF;
         long storedBits = (slot >>> (rowBits + ATTEMPT_BITS)) << 8 | tag;
         long storedMask = -1L >>> Math.max(0, rowBits - ATTEMPT_BITS);
         long firstHashOfBucket = Math.ceilDiv(bucket << 32, bucketCount) << 32;
@@ -202,11 +265,15 @@ final class BucketTable implements WordTable {
         return mix(hash, INVERSE_MULTIPLIER) - getSalt((int) (slot >>> rowBits) & (MAX_ATTEMPT_COUNT - 1));
     }
 
-    private long getBucketAddress(long hash) {
-        return address + ((hash >>> 32) * bucketCount >>> 32) * BUCKET_SIZE;
+    private static long getBucket(long hash, long bucketCount) {
+        return (hash >>> 32) * bucketCount >>> 32;
     }
 
-    private long encodeSlot(long hash, int attempt) {
+    private long getBucketAddress(long bucket) {
+        return address + bucket * BUCKET_SIZE;
+    }
+
+    private static long encodeSlot(long hash, long attempt, int rowBits) {
         return ((hash >>> 8) << ATTEMPT_BITS | attempt) << rowBits;
     }
 
@@ -220,12 +287,18 @@ final class BucketTable implements WordTable {
         return (differences - TAG_LOW_BITS) & ~differences & TAG_HIGH_BITS;
     }
 
-    private static int getSlotOffset(long tagMatches) {
-        return Long.numberOfTrailingZeros(tagMatches) & 0x38;
+    private static long getSlotOffset(long tagMatches) {
+        long lowestMatch = (tagMatches & -tagMatches) >>> 7;
+        return lowestMatch * SLOT_OFFSETS >>> 56;
     }
 
-    private static int getOverflowBit(long hash) {
-        return 56 + ((int) hash >>> 8 & 7);
+    /** Returns the bit of the control word's last byte that a word sets when it overflows, and that its lookup checks. */
+    private static long getOverflowMask(long hash) {
+        // 1 << (56 + three bits of the hash), without the variable shift that would prevent vectorization.
+        return (0x5500000000000000L ^ (hash << 55 >> 63))
+                & (0x3300000000000000L ^ (hash << 54 >> 63))
+                & (0x0F00000000000000L ^ (hash << 53 >> 63))
+                & 0xFF00000000000000L;
     }
 
     /** A bijection, whose inverse is the same function with the inverse of {@code multiplier} modulo 2^64. */

@@ -40,7 +40,8 @@ public final class KeyProbe {
     public int findMatches(Batch batch, KeyIndex index, @Nullable KeyFilter keyFilter) {
         int count = loadWords(batch);
         if (keyFilter != null) {
-            count = keyFilter.retainWords(words, wordRows, count, probeRows);
+            count = keyFilter.selectWords(words, count, scratch.pendingWords, firstRows);
+            retainWords(firstRows, count);
             wordRows = probeRows;
         }
         return findWords(index.getTable(), count);
@@ -92,6 +93,13 @@ public final class KeyProbe {
             firstRows[index] = firstRow + wordRows[index];
         }
         return table.insertWords(words, firstRows, count, scratch);
+    }
+
+    private void retainWords(int[] indexes, int count) {
+        for (int index = 0; index < count; index++) {
+            words[index] = words[indexes[index]];
+            probeRows[index] = wordRows[indexes[index]];
+        }
     }
 
     private static int removeNulls(Buffer nulls, long[] words, int[] sourceRows, int count, int[] targetRows) {

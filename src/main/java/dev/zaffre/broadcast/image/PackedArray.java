@@ -33,20 +33,40 @@ record PackedArray(long address, int length, long base, int width, long mask) {
 
     /** Stores the element {@code rows[i]} in {@code target[i]}. */
     void gather(int[] rows, int count, Buffer target) {
-        for (int index = 0; index < count; index++) {
-            target.setLong(index, get(rows[index]));
-        }
+        long targetAddress = target.slice(0, 8L * count).address();
+        loadWords(address, width, rows, count, targetAddress);
+        decodeWords(targetAddress, count, mask, base);
     }
 
     /** Stores the element {@code rows[i]} in {@code target[2 * i + wordIndex]}. */
     void gatherIntoPairs(int[] rows, int count, Buffer target, int wordIndex) {
+        prefetch(rows, count);
         for (int index = 0; index < count; index++) {
             target.setLong(2L * index + wordIndex, get(rows[index]));
         }
     }
 
+    void prefetch(int[] rows, int count) {
+        if ((long) length * width >= Prefetch.MIN_ARRAY_SIZE) {
+            Prefetch.loadElements(address, width, rows, count);
+        }
+    }
+
     private long getAddress(int index) {
         return address + (long) Objects.checkIndex(index, length) * width;
+    }
+
+    /** Only loads, so that as many cache misses overlap as in {@link Prefetch}. */
+    private static void loadWords(long address, long width, int[] rows, int count, long targetAddress) {
+        for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(targetAddress + 8L * index, NativeMemory.getLong(address + rows[index] * width));
+        }
+    }
+
+    private static void decodeWords(long address, int count, long mask, long base) {
+        for (int index = 0; index < count; index++) {
+            NativeMemory.setLong(address + 8L * index, (NativeMemory.getLong(address + 8L * index) & mask) + base);
+        }
     }
 
     private static PackedArray take(SectionCursor cursor, int count, long base, int width) {

@@ -20,6 +20,14 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
 
     /** Stores the address and length of string {@code rows[i]} in pair {@code i} of {@code target}. */
     void gather(int[] rows, int count, Buffer target) {
+        excessOffsets.prefetch(rows, count);
+        locateStrings(rows, count, target);
+        if (bytes.size() >= Prefetch.MIN_ARRAY_SIZE) {
+            Prefetch.loadStrings(target.address(), count);
+        }
+    }
+
+    private void locateStrings(int[] rows, int count, Buffer target) {
         for (int index = 0; index < count; index++) {
             int row = rows[index];
             long excessOffset = excessOffsets.get(row);
