@@ -1,6 +1,6 @@
 package dev.zaffre.broadcast;
 
-import dev.zaffre.broadcast.TestCluster.Worker;
+import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
@@ -41,19 +41,19 @@ final class BroadcastBenchmark {
     private static final int PROBE_ROW_COUNT = 16 << 20;
     private static final int RUN_COUNT = 9;
 
-    private final MemoryContext memory = new MemoryPool("benchmark", TestCluster.UNLIMITED).createContext();
-    private final TestCluster cluster;
+    private final MemoryContext memory = new MemoryPool("benchmark", StoreCluster.UNLIMITED).createContext();
+    private final StoreCluster cluster;
     private final SourceTable products;
     private final SourceTable sales;
 
-    private BroadcastBenchmark(Path dataDirectory, TestCluster cluster) {
+    private BroadcastBenchmark(Path dataDirectory, StoreCluster cluster) {
         this.cluster = cluster;
         products = SourceTable.open(dataDirectory.resolve("product"));
         sales = SourceTable.open(dataDirectory.resolve("sales"));
     }
 
     public static void main(String[] arguments) {
-        try (TestCluster cluster = new TestCluster(Path.of(arguments[1]), 2)) {
+        try (StoreCluster cluster = new StoreCluster(Path.of(arguments[1]), 2)) {
             BroadcastBenchmark benchmark = new BroadcastBenchmark(Path.of(arguments[0]), cluster);
             if (arguments.length > 2) {
                 benchmark.measureBuild(Arrays.copyOfRange(arguments, 2, arguments.length));
@@ -85,7 +85,8 @@ final class BroadcastBenchmark {
         columns.addAll(findColumns(products, columnNames));
         long[] startNanos = {0};
         cluster.addTable("1", scan -> {
-            Iterator<Batch> batches = readBatches(products, scan.columns(), Long.MAX_VALUE).iterator();
+            Iterator<Batch> batches =
+                    readBatches(products, scan.columns(), Long.MAX_VALUE).iterator();
             startNanos[0] = System.nanoTime();
             return _ -> new SourceOperator() {
                 @Override
@@ -102,23 +103,30 @@ final class BroadcastBenchmark {
         TableImage spec = new TableImage(0, "product", "1", columns, List.of(0));
         ImageDescriptor descriptor = cluster.acquireDescriptor(spec);
         System.out.printf("build %s: %d ms%n", List.of(columnNames), (System.nanoTime() - startNanos[0]) / 1_000_000);
-        descriptor.listSections().forEach(section -> System.out.printf("  %s: %.1f MB%n", section.id().name(), section.id().size() / 1e6));
+        descriptor
+                .listSections()
+                .forEach(section -> System.out.printf(
+                        "  %s: %.1f MB%n", section.id().name(), section.id().size() / 1e6));
         Worker builder = cluster.findSource(descriptor);
         for (Worker worker : List.of(builder, cluster.listWorkersExcept(builder).getFirst())) {
             long loadStartNanos = System.nanoTime();
             worker.runJoin(createJoin(spec, null, TestTable.listIndexes(columns.size())), descriptor, List.of());
-            System.out.printf("  %s: %d ms%n", worker.equals(builder) ? "verify" : "fetch", (System.nanoTime() - loadStartNanos) / 1_000_000);
+            System.out.printf(
+                    "  %s: %d ms%n",
+                    worker.equals(builder) ? "verify" : "fetch", (System.nanoTime() - loadStartNanos) / 1_000_000);
         }
         return spec;
     }
 
     /** Prints the rate of each run in order, so that the effect of the cached selection of a filter shows. */
-    private void measureProbe(String name, TableImage spec, Expression filter, List<Integer> outputs, List<Batch> batches) {
+    private void measureProbe(
+            String name, TableImage spec, Expression filter, List<Integer> outputs, List<Batch> batches) {
         Worker worker = cluster.workers.getFirst();
         StringBuilder rates = new StringBuilder();
         long outputCount = 0;
         for (int run = 0; run < RUN_COUNT; run++) {
-            OperatorFactory factory = worker.createJoinFactory(createJoin(spec, filter, outputs), cluster.acquireDescriptor(spec));
+            OperatorFactory factory =
+                    worker.createJoinFactory(createJoin(spec, filter, outputs), cluster.acquireDescriptor(spec));
             OperatorContext context = new OperatorContext(worker.harness().getFragment());
             Operator join = factory.createOperator(context);
             join.getBlocker().join();
@@ -131,7 +139,8 @@ final class BroadcastBenchmark {
                 outputCount += output == null ? 0 : output.rowCount();
             }
             double micros = (System.nanoTime() - startNanos) / 1e3;
-            rates.append(" %.0f".formatted(batches.stream().mapToLong(Batch::rowCount).sum() / micros));
+            rates.append(" %.0f"
+                    .formatted(batches.stream().mapToLong(Batch::rowCount).sum() / micros));
             context.getMemory().close();
             factory.close();
         }
@@ -139,7 +148,8 @@ final class BroadcastBenchmark {
     }
 
     private List<Batch> readBatches(SourceTable table, List<Column> columns, long maxRowCount) {
-        int splitCount = (int) Math.clamp((double) maxRowCount / table.getRowCount() * table.getSplitCount(), 1, table.getSplitCount());
+        int splitCount = (int) Math.clamp(
+                (double) maxRowCount / table.getRowCount() * table.getSplitCount(), 1, table.getSplitCount());
         return IntStream.range(0, splitCount)
                 .parallel()
                 .mapToObj(split -> sliceBatch(table.readSplit(split, columns, memory.createChild()), split))
@@ -165,12 +175,17 @@ final class BroadcastBenchmark {
     }
 
     private static List<Column> findColumns(SourceTable table, String... names) {
-        return Stream.of(names).flatMap(name -> table.getColumns().stream().filter(column -> column.name().equals(name))).toList();
+        return Stream.of(names)
+                .flatMap(name -> table.getColumns().stream()
+                        .filter(column -> column.name().equals(name)))
+                .toList();
     }
 
-    private static Expression createComparison(ScalarFunction function, TableImage spec, int columnIndex, Object value) {
+    private static Expression createComparison(
+            ScalarFunction function, TableImage spec, int columnIndex, Object value) {
         Type type = spec.columns().get(columnIndex).type();
-        return new Call(function, List.of(new ColumnReference(columnIndex, type), Literal.of(type, value)), Type.BOOLEAN);
+        return new Call(
+                function, List.of(new ColumnReference(columnIndex, type), Literal.of(type, value)), Type.BOOLEAN);
     }
 
     private static BroadcastJoin createJoin(TableImage spec, Expression filter, List<Integer> outputs) {

@@ -3,7 +3,7 @@ package dev.zaffre.broadcast;
 import static dev.zaffre.testing.RandomRows.toComparable;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.zaffre.broadcast.TestCluster.Worker;
+import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.plan.Expression;
@@ -39,7 +39,7 @@ class RandomJoinTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 64, 4096})
     void joinsEqualNestedLoops(int batchSize, @TempDir Path directory) {
-        try (TestCluster cluster = new TestCluster(directory, 2, batchSize, TestCluster.UNLIMITED, Map.of())) {
+        try (StoreCluster cluster = new StoreCluster(directory, 2, batchSize, StoreCluster.UNLIMITED, Map.of())) {
             for (int seed = 0; seed < CASE_COUNT; seed++) {
                 new JoinCase(cluster, 1000L * batchSize + seed).verify();
             }
@@ -48,7 +48,7 @@ class RandomJoinTest {
 
     /** Both sides have the key columns, then a small BIGINT that the conditions read, then a column of any type. */
     private static final class JoinCase {
-        private final TestCluster cluster;
+        private final StoreCluster cluster;
         private final long seed;
         private final Random random;
         private final JoinType joinType;
@@ -59,7 +59,7 @@ class RandomJoinTest {
         private final Long filterBound;
         private final boolean hasResidual;
 
-        JoinCase(TestCluster cluster, long seed) {
+        JoinCase(StoreCluster cluster, long seed) {
             this.cluster = cluster;
             this.seed = seed;
             random = new Random(seed * 0x9E3779B97F4A7C15L);

@@ -1,5 +1,7 @@
 package dev.zaffre.broadcast;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.Column;
@@ -31,14 +33,14 @@ record TestTable(String version, List<Type> types, List<List<Object>> rows) {
     private static final int SPLIT_COUNT = 5;
     private static final AtomicLong LAST_ID = new AtomicLong();
 
-    static TestTable create(TestCluster cluster, List<Type> types, List<List<Object>> rows) {
+    static TestTable create(StoreCluster cluster, List<Type> types, List<List<Object>> rows) {
         TestTable table = new TestTable("version-" + LAST_ID.incrementAndGet(), types, rows);
         cluster.addTable(table.version, table::createScanFactory);
         return table;
     }
 
     /** Creates a table of a unique sparse key, a label of 40 values and a unique name. */
-    static TestTable createProducts(TestCluster cluster, int rowCount) {
+    static TestTable createProducts(StoreCluster cluster, int rowCount) {
         Random random = new Random(rowCount);
         List<List<Object>> rows = IntStream.range(0, rowCount)
                 .mapToObj(row -> List.<Object>of(random.nextLong(), "category_" + random.nextInt(40), "name " + row))
@@ -93,6 +95,12 @@ record TestTable(String version, List<Type> types, List<List<Object>> rows) {
                 null,
                 emitsImage ? List.of() : List.of(0),
                 emitsImage ? listIndexes(types.size()) : List.of());
+    }
+
+    /** Checks that probing with each key of a table without duplicates returns the table. */
+    void verifyJoin(StoreCluster.Worker worker, ImageDescriptor descriptor) {
+        assertThat(worker.runJoin(createJoin(JoinType.INNER, null), descriptor, listKeys()))
+                .isEqualTo(rows);
     }
 
     /** Returns the first column of each row. */

@@ -163,12 +163,6 @@ public final class SectionCache implements AutoCloseable {
         return section;
     }
 
-    synchronized void discardDamaged(CachedSection section, SectionFile file) {
-        if (file.equals(section.file) && remove(section)) {
-            LOGGER.warn("Discarded the damaged cache file of the {}", section.id);
-        }
-    }
-
     synchronized void renewLease(String imageId) {
         findSections(imageId).forEach(section -> retain(section, limits.leaseTimeout()));
     }
@@ -218,10 +212,9 @@ public final class SectionCache implements AutoCloseable {
         deleteIfUnreachable(section);
     }
 
-    private synchronized boolean remove(CachedSection section) {
-        boolean wasCached = sections.remove(section.id, section);
+    private synchronized void remove(CachedSection section) {
+        sections.remove(section.id, section);
         deleteIfUnreachable(section);
-        return wasCached;
     }
 
     @GuardedBy("this")

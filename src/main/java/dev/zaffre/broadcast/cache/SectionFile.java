@@ -48,6 +48,8 @@ public final class SectionFile implements AutoCloseable {
     /** Present once the file is complete. */
     private volatile @Nullable Stamp stamp;
 
+    private volatile boolean hasDamagedChunk;
+
     @GuardedBy("this")
     private int availableChunkCount;
 
@@ -124,11 +126,11 @@ public final class SectionFile implements AutoCloseable {
         return stamp != null;
     }
 
-    /** Returns whether something else has changed or deleted the complete file, which the mapping would expose. */
+    /** Returns whether something else is known to have changed or deleted the file, which the mapping would expose. */
     boolean isModified() {
         Stamp expected = stamp;
         try {
-            return expected != null && !expected.equals(readStamp());
+            return hasDamagedChunk || (expected != null && !expected.equals(readStamp()));
         } catch (IOException _) {
             return true;
         }
@@ -170,9 +172,13 @@ public final class SectionFile implements AutoCloseable {
     boolean copyChunk(int chunkIndex, MemorySegment target) {
         mappingLock.readLock().lock();
         try {
-            return arena.scope().isAlive()
-                    && !isModified()
-                    && matchesChecksum(chunkIndex, target.copyFrom(Chunks.slice(content, chunkIndex)));
+            if (!arena.scope().isAlive() || isModified()) {
+                return false;
+            }
+            if (!matchesChecksum(chunkIndex, target.copyFrom(Chunks.slice(content, chunkIndex)))) {
+                hasDamagedChunk = true;
+            }
+            return !hasDamagedChunk;
         } finally {
             mappingLock.readLock().unlock();
         }

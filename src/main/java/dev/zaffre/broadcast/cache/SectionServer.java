@@ -55,7 +55,7 @@ public final class SectionServer {
     private Response<Empty> readChunk(ChunkRequest request) {
         CachedSection section = cache.findSection(request.section());
         SectionFile file = section == null ? null : section.file;
-        if (section == null || file == null) {
+        if (file == null) {
             throw createMissingException(request.section());
         }
         int chunkSize = file.getChunkSize(request.chunkIndex());
@@ -65,7 +65,6 @@ public final class SectionServer {
         ByteBuf payload = Payloads.allocate(chunkSize).writerIndex(chunkSize);
         if (!file.copyChunk(request.chunkIndex(), Payloads.asSegment(payload))) {
             payload.release();
-            cache.discardDamaged(section, file);
             throw createMissingException(request.section());
         }
         sentBytes.add(chunkSize);

@@ -24,38 +24,16 @@ final class BucketTable implements WordTable {
     private static final int MAX_ATTEMPT_COUNT = 1 << ATTEMPT_BITS;
     private static final int ROWS_PER_BUCKET = 5;
     /** The buckets of this many lookups stay in the CPU cache between two passes. */
-    private static final int BLOCK_SIZE = 1024;
+    static final int BLOCK_SIZE = 1024;
 
     private static final long TAG_LOW_BITS = 0x0001010101010101L;
     private static final long LAST_TAG_MASK = 0x00FF000000000000L;
     private static final long TAG_HIGH_BITS = 0x0080808080808080L;
     /** Shifted left by {@code i} bytes, its top byte is the offset of slot {@code i}. */
     private static final long SLOT_OFFSETS = 0x0008101820283000L;
+
     private static final long MULTIPLIER = 0xD6E8FEB86659FD93L;
     private static final long INVERSE_MULTIPLIER = 0xCFEE444D8B59A89BL;
-
-    /** The intermediate results of one thread's lookups. */
-    static final class Scratch {
-        private final long[] hashes;
-        private final long[] addresses;
-private final long[] controls;
-private final long[] slots;
-        final long[] pendingWords;
-        private final int[] pendingIndexes;
-        private final int[] continuedIndexes;
-        private final int[] attemptRows;
-
-        Scratch(int capacity) {
-            hashes = new long[Math.min(capacity, BLOCK_SIZE)];
-            addresses = new long[hashes.length];
-controls = new long[hashes.length];
-slots = new long[hashes.length];
-            pendingWords = new long[capacity];
-            pendingIndexes = new int[capacity];
-            continuedIndexes = new int[capacity];
-            attemptRows = new int[capacity];
-        }
-    }
 
     private final long address;
     private final long bucketCount;
@@ -75,7 +53,7 @@ slots = new long[hashes.length];
     }
 
     @Override
-    public void findRows(long[] words, int count, int[] rows, Scratch scratch) {
+    public void findRows(long[] words, int count, int[] rows, ProbeScratch scratch) {
         int pendingCount = runAttempt(0, words, count, rows, scratch);
         int[] pendingIndexes = scratch.pendingIndexes;
         System.arraycopy(scratch.continuedIndexes, 0, pendingIndexes, 0, pendingCount);
@@ -95,7 +73,7 @@ slots = new long[hashes.length];
     }
 
     @Override
-    public int insertWords(long[] words, int[] rows, int count, Scratch scratch) {
+    public int insertWords(long[] words, int[] rows, int count, ProbeScratch scratch) {
         int duplicateCount = 0;
         for (int start = 0; start < count; start += BLOCK_SIZE) {
             int blockSize = Math.min(BLOCK_SIZE, count - start);
@@ -142,7 +120,7 @@ slots = new long[hashes.length];
      * Looks at one bucket for each word, and returns the number of {@code continuedIndexes}, which need another. Passes that
      * load are short, so that their cache misses overlap, and the others have no loads, so that they are vectorized.
      */
-    private int runAttempt(int attempt, long[] words, int count, int[] rows, Scratch scratch) {
+    private int runAttempt(int attempt, long[] words, int count, int[] rows, ProbeScratch scratch) {
         int continuedCount = 0;
         for (int start = 0; start < count; start += BLOCK_SIZE) {
             int blockSize = Math.min(BLOCK_SIZE, count - start);
@@ -155,7 +133,7 @@ slots = new long[hashes.length];
         return continuedCount;
     }
 
-    private void loadControls(int attempt, long[] words, int start, int count, Scratch scratch) {
+    private void loadControls(int attempt, long[] words, int start, int count, ProbeScratch scratch) {
         System.arraycopy(words, start, scratch.hashes, 0, count);
         hashWords(scratch.hashes, count, getSalt(attempt));
         locateControls(scratch.hashes, count, address + CONTROL_OFFSET, bucketCount, scratch.addresses);
@@ -168,7 +146,8 @@ slots = new long[hashes.length];
         }
     }
 
-    private static void locateControls(long[] hashes, int count, long firstAddress, long bucketCount, long[] addresses) {
+    private static void locateControls(
+            long[] hashes, int count, long firstAddress, long bucketCount, long[] addresses) {
         for (int index = 0; index < count; index++) {
             addresses[index] = firstAddress + getBucket(hashes[index], bucketCount) * BUCKET_SIZE;
         }
@@ -188,7 +167,8 @@ slots = new long[hashes.length];
     }
 
     /** Replaces each slot by its row plus one if it matches, and otherwise by 0 or, if the lookup continues, by the sign bit. */
-    private static void compareSlots(long[] hashes, long[] controls, int count, long attempt, int rowBits, long[] slots) {
+    private static void compareSlots(
+            long[] hashes, long[] controls, int count, long attempt, int rowBits, long[] slots) {
         for (int index = 0; index < count; index++) {
             long difference = slots[index] ^ encodeSlot(hashes[index], attempt, rowBits);
             long matchMask = (-matchTags(controls[index], hashes[index]) & ((difference >>> rowBits) - 1)) >> 63;
@@ -200,7 +180,8 @@ slots = new long[hashes.length];
         }
     }
 
-    private static int storeRows(long[] results, int count, int start, int[] rows, int[] continuedIndexes, int firstIndex) {
+    private static int storeRows(
+            long[] results, int count, int start, int[] rows, int[] continuedIndexes, int firstIndex) {
         int continuedCount = firstIndex;
         for (int index = 0; index < count; index++) {
             rows[start + index] = (int) results[index] - 1;
@@ -211,7 +192,7 @@ slots = new long[hashes.length];
     }
 
     /** Loads the buckets that inserts are likely to visit. Inserts run one by one, so that batch sizes do not affect the table. */
-    private void prefetchForInsert(long[] words, int start, int count, Scratch scratch) {
+    private void prefetchForInsert(long[] words, int start, int count, ProbeScratch scratch) {
         long[] pendingWords = scratch.pendingWords;
         System.arraycopy(words, start, pendingWords, 0, count);
         int pendingCount = count;
@@ -266,7 +247,7 @@ slots = new long[hashes.length];
     }
 
     private static long getBucket(long hash, long bucketCount) {
-        return (hash >>> 32) * bucketCount >>> 32;
+        return ((hash >>> 32) * bucketCount) >>> 32;
     }
 
     private long getBucketAddress(long bucket) {
@@ -274,7 +255,7 @@ slots = new long[hashes.length];
     }
 
     private static long encodeSlot(long hash, long attempt, int rowBits) {
-        return ((hash >>> 8) << ATTEMPT_BITS | attempt) << rowBits;
+        return (((hash >>> 8) << ATTEMPT_BITS) | attempt) << rowBits;
     }
 
     private long getSalt(int attempt) {
@@ -289,7 +270,7 @@ slots = new long[hashes.length];
 
     private static long getSlotOffset(long tagMatches) {
         long lowestMatch = (tagMatches & -tagMatches) >>> 7;
-        return lowestMatch * SLOT_OFFSETS >>> 56;
+        return (lowestMatch * SLOT_OFFSETS) >>> 56;
     }
 
     /** Returns the bit of the control word's last byte that a word sets when it overflows, and that its lookup checks. */

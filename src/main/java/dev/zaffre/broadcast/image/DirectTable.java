@@ -10,7 +10,7 @@ record DirectTable(long minimum, long wordCount, Buffer slots) implements WordTa
     }
 
     @Override
-    public void findRows(long[] words, int count, int[] rows, BucketTable.Scratch scratch) {
+    public void findRows(long[] words, int count, int[] rows, ProbeScratch scratch) {
         for (int index = 0; index < count; index++) {
             long slot = words[index] - minimum;
             rows[index] = slots.getInt(Long.compareUnsigned(slot, wordCount) < 0 ? slot : wordCount) - 1;
@@ -18,7 +18,7 @@ record DirectTable(long minimum, long wordCount, Buffer slots) implements WordTa
     }
 
     @Override
-    public int insertWords(long[] words, int[] rows, int count, BucketTable.Scratch scratch) {
+    public int insertWords(long[] words, int[] rows, int count, ProbeScratch scratch) {
         int duplicateCount = 0;
         for (int index = 0; index < count; index++) {
             long slot = words[index] - minimum;

@@ -53,7 +53,8 @@ public final class KeyFilter {
 
     private static void findMissingBits(long address, long[] locations, int count) {
         for (int index = 0; index < count; index++) {
-            locations[index] = getPattern(locations[index]) & ~NativeMemory.getLong(address + 8 * (locations[index] >>> 32));
+            locations[index] =
+                    getPattern(locations[index]) & ~NativeMemory.getLong(address + 8 * (locations[index] >>> 32));
         }
     }
 

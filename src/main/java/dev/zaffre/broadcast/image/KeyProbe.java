@@ -8,29 +8,22 @@ import dev.zaffre.columnar.Layout;
 import dev.zaffre.memory.Buffer;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks the keys of batches up in an index. It belongs to one thread. Each step is one pass over the batch. */
+/** Looks the keys of batches up in an index. It belongs to one task. Each step is one pass over the batch. */
 public final class KeyProbe {
     private final int[] keyColumnIndexes;
-    private final long[] words;
-    private final int[] allRows;
     private final int[] probeRows;
     private final int[] firstRows;
-    private final BucketTable.Scratch scratch;
-    /** The batch row of each word: {@link #allRows} until a step has removed words, and then {@link #probeRows}. */
-    private int[] wordRows;
+    private ProbeScratch scratch = ProbeScratch.getForThread(0);
+    /** The batch row of each word: all rows until a step has removed words, and then {@link #probeRows}. */
+    private int[] wordRows = scratch.allRows;
 
     public KeyProbe(List<Integer> keyColumnIndexes, int maxBatchSize) {
         this.keyColumnIndexes =
                 keyColumnIndexes.stream().mapToInt(Integer::intValue).toArray();
-        words = new long[maxBatchSize];
-        allRows = IntStream.range(0, maxBatchSize).toArray();
         probeRows = new int[maxBatchSize];
         firstRows = new int[maxBatchSize];
-        scratch = new BucketTable.Scratch(maxBatchSize);
-        wordRows = allRows;
     }
 
     /**
@@ -40,7 +33,7 @@ public final class KeyProbe {
     public int findMatches(Batch batch, KeyIndex index, @Nullable KeyFilter keyFilter) {
         int count = loadWords(batch);
         if (keyFilter != null) {
-            count = keyFilter.selectWords(words, count, scratch.pendingWords, firstRows);
+            count = keyFilter.selectWords(scratch.words, count, scratch.pendingWords, firstRows);
             retainWords(firstRows, count);
             wordRows = probeRows;
         }
@@ -60,13 +53,15 @@ public final class KeyProbe {
     /** Computes the words of the rows without a NULL key, and returns their number. */
     int loadWords(Batch batch) {
         int count = batch.rowCount();
+        scratch = ProbeScratch.getForThread(count);
+        long[] words = scratch.words;
         if (keyColumnIndexes.length == 1 && batch.getColumn(keyColumnIndexes[0]).getLayout() == Layout.LONG) {
             MemorySegment keys = batch.getColumn(keyColumnIndexes[0]).values().asSegment();
             MemorySegment.copy(keys, JAVA_LONG_UNALIGNED, 0, words, 0, count);
         } else {
             Hashing.hashRows(batch, keyColumnIndexes, 0, words);
         }
-        wordRows = allRows;
+        wordRows = scratch.allRows;
         for (int columnIndex : keyColumnIndexes) {
             Buffer nulls = batch.getColumn(columnIndex).nulls();
             if (nulls != null) {
@@ -78,12 +73,12 @@ public final class KeyProbe {
     }
 
     long[] getWords() {
-        return words;
+        return scratch.words;
     }
 
     /** Looks the loaded words up, as {@link #findMatches} does. */
     int findWords(WordTable table, int count) {
-        table.findRows(words, count, firstRows, scratch);
+        table.findRows(scratch.words, count, firstRows, scratch);
         return removeMisses(firstRows, wordRows, count, probeRows);
     }
 
@@ -92,10 +87,11 @@ public final class KeyProbe {
         for (int index = 0; index < count; index++) {
             firstRows[index] = firstRow + wordRows[index];
         }
-        return table.insertWords(words, firstRows, count, scratch);
+        return table.insertWords(scratch.words, firstRows, count, scratch);
     }
 
     private void retainWords(int[] indexes, int count) {
+        long[] words = scratch.words;
         for (int index = 0; index < count; index++) {
             words[index] = words[indexes[index]];
             probeRows[index] = wordRows[indexes[index]];

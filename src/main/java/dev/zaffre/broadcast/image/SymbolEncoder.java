@@ -127,7 +127,7 @@ final class SymbolEncoder {
     }
 
     private static int getSlot(long word) {
-        return ((int) word << 8) * 0x9E3779B1 >>> (Integer.SIZE - SLOT_BITS);
+        return (((int) word << 8) * 0x9E3779B1) >>> (Integer.SIZE - SLOT_BITS);
     }
 
     private static long truncate(long word, int length) {

@@ -20,12 +20,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The {@link RowSelection}s of recent build filters on one worker. A filter is evaluated for each match until the joins of
- * all queries have evaluated it as often as the image has rows; only then is it evaluated for the whole image, in the
- * background. A filter that never recurs therefore costs at most twice what the better choice would.
+ * The {@link RowSelection}s of recent build filters on one worker. A filter is evaluated for each match until the joins
+ * of all queries have spent on it what a pass over the image costs; only then is it evaluated for the whole image, in
+ * the background. A filter that never recurs therefore costs at most about twice what the better choice would.
  */
 public final class SelectionCache {
     private static final int MAX_ENTRY_COUNT = 4096;
+    /** How many times faster a filter is on consecutive rows than on the random rows of matches. */
+    private static final int SEQUENTIAL_SPEEDUP = 4;
     /** A smaller image is filtered faster than another thread starts. */
     private static final int MAX_SYNCHRONOUS_ROW_COUNT = 4096;
 
@@ -72,7 +74,7 @@ public final class SelectionCache {
         /** Counts {@code count} more evaluations, and returns whether the selection is being computed or is known. */
         boolean addEvaluations(long count, Image image) {
             int rowCount = image.index().getRowCount();
-            if (entry.evaluationCount.addAndGet(count) < rowCount) {
+            if (entry.evaluationCount.addAndGet(count) < rowCount / SEQUENTIAL_SPEEDUP) {
                 return false;
             }
             if (!entry.started.getAndSet(true)) {

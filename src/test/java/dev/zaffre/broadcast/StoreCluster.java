@@ -16,13 +16,13 @@ import dev.zaffre.plan.PlanNode.BuildImage;
 import dev.zaffre.plan.PlanNode.Scan;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +30,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Image stores on loopback transports, and a directory whose fake runner executes a build plan on its builder. */
-final class TestCluster implements AutoCloseable {
+final class StoreCluster implements AutoCloseable {
     static final long UNLIMITED = 1L << 40;
 
     /** One worker. The memory pool of {@code harness} is its query memory. */
@@ -99,11 +97,11 @@ final class TestCluster implements AutoCloseable {
     private final List<Worker> liveWorkers = new CopyOnWriteArrayList<>();
     private final Map<String, Function<Scan, OperatorFactory>> scanFactoriesByVersion = new ConcurrentHashMap<>();
 
-    TestCluster(Path root, int workerCount) {
+    StoreCluster(Path root, int workerCount) {
         this(root, workerCount, 4096, UNLIMITED, Map.of());
     }
 
-    TestCluster(Path root, int workerCount, int batchSize, long cacheLimit, Map<String, String> settings) {
+    StoreCluster(Path root, int workerCount, int batchSize, long cacheLimit, Map<String, String> settings) {
         configuration = new Configuration(settings);
         for (int index = 0; index < workerCount; index++) {
             String id = "worker-" + index;
@@ -116,16 +114,6 @@ final class TestCluster implements AutoCloseable {
         }
         liveWorkers.addAll(workers);
         directory = createDirectory();
-    }
-
-    static void waitUntil(BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() > deadlineNanos) {
-                throw new AssertionError("The condition was still false after 30 s");
-            }
-            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
-        }
     }
 
     /** Returns the directory of another coordinator. */
@@ -184,8 +172,10 @@ final class TestCluster implements AutoCloseable {
             worker.store().close();
             worker.transport().close();
         }
-        waitUntil(() ->
-                workers.stream().allMatch(worker -> worker.listFiles().isEmpty() && worker.getQueryMemory() == 0));
+        Polling.waitUntil(
+                "every file and all query memory is freed",
+                () -> workers.stream()
+                        .allMatch(worker -> worker.listFiles().isEmpty() && worker.getQueryMemory() == 0));
         workers.forEach(worker -> worker.harness().close());
     }
 

@@ -1,0 +1,216 @@
+package dev.zaffre.broadcast;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.broadcast.StoreCluster.Worker;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.ImageSpec.TableImage;
+import dev.zaffre.plan.JoinType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImageDirectoryTest {
+    private static final List<Integer> KEY = List.of(0);
+
+    @TempDir
+    Path root;
+
+    private StoreCluster cluster;
+    private TestTable table;
+    private TableImage spec;
+
+    @BeforeEach
+    void startCluster() {
+        cluster = new StoreCluster(root, 3);
+        table = TestTable.createProducts(cluster, 5_000);
+        spec = table.createSpec(KEY);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void concurrentQueriesShareOneBuildThatSurvivesCancellation() {
+        cluster.runPermission = new CompletableFuture<>();
+        List<CompletableFuture<ImageLease>> leases = acquireLeases(600);
+        leases.getFirst().cancel(false);
+        cluster.runPermission.complete(null);
+
+        assertThat(leases.stream()
+                        .skip(1)
+                        .map(lease -> lease.join().getDescriptors())
+                        .distinct())
+                .hasSize(1);
+        assertThat(cluster.scans).hasSize(1);
+        assertThat(cluster.directory.acquire(List.of(spec))).isCompleted();
+    }
+
+    @Test
+    void failedBuildWakesEveryWaiterAndTheNextQuerySucceeds() {
+        cluster.runPermission = new CompletableFuture<>();
+        List<CompletableFuture<ImageLease>> leases = acquireLeases(15);
+        cluster.runPermission.completeExceptionally(new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "no replica"));
+        leases.forEach(lease -> assertThatThrownBy(lease::join).hasRootCauseMessage("no replica"));
+
+        cluster.runPermission = CompletableFuture.completedFuture(null);
+        table.verifyJoin(cluster.workers.getFirst(), cluster.acquireDescriptor(spec));
+    }
+
+    @Test
+    void addedColumnsAlignWithTheIndexAndCountNoBuildOrLoad() {
+        ImageDescriptor narrow = cluster.acquireDescriptor(table.createSpec(List.of(0, 1), KEY));
+        TestTable narrowView = new TestTable(table.version(), table.types().subList(0, 2), table.rows());
+        cluster.workers.forEach(
+                worker -> worker.runJoin(narrowView.createJoin(JoinType.INNER, null), narrow, table.listKeys()));
+
+        ImageDescriptor wide = cluster.acquireDescriptor(spec);
+
+        cluster.workers.forEach(worker -> table.verifyJoin(worker, wide));
+        assertThat(cluster.scans.getLast().columns()).extracting(Column::name).containsExactly("c2");
+        assertThat(cluster.sumMetric("builds")).isEqualTo(1);
+        assertThat(cluster.workers).allMatch(worker -> worker.getMetric("loads") == 1);
+    }
+
+    @Test
+    void newTableVersionGetsItsOwnImage() {
+        cluster.acquireDescriptor(spec);
+        table = TestTable.createProducts(cluster, 4_000);
+
+        table.verifyJoin(cluster.workers.getFirst(), cluster.acquireDescriptor(table.createSpec(KEY)));
+        assertThat(cluster.sumMetric("builds")).isEqualTo(2);
+    }
+
+    @Test
+    void otherCoordinatorFindsTheExistingImage() {
+        ImageDescriptor descriptor = cluster.acquireDescriptor(spec);
+
+        ImageLease lease = cluster.createDirectory().acquire(List.of(spec)).join();
+
+        assertThat(lease.getDescriptors()).isEqualTo(Map.of(spec.id(), descriptor));
+        assertThat(cluster.scans).hasSize(1);
+    }
+
+    @Test
+    void coordinatorsThatStartTogetherShareOneBuild() {
+        cluster.runPermission = new CompletableFuture<>();
+        CompletableFuture<ImageLease> first = cluster.directory.acquire(List.of(spec));
+        CompletableFuture<ImageLease> second = cluster.createDirectory().acquire(List.of(spec));
+        waitUntil("both coordinators have started a plan", () -> cluster.runs.size() == 2);
+        cluster.runPermission.complete(null);
+
+        assertThat(first.join().getDescriptors()).isEqualTo(second.join().getDescriptors());
+        assertThat(cluster.sumMetric("builds")).isEqualTo(1);
+    }
+
+    @Test
+    void lostSourceIsReplacedByAnotherHolderWithoutABuild() {
+        table = TestTable.create(cluster, List.of(Type.VARCHAR), List.of(List.of("a"), List.of("b")));
+        spec = table.createSpec(KEY);
+        ImageDescriptor descriptor = cluster.acquireDescriptor(spec);
+        List<Worker> others = cluster.listWorkersExcept(cluster.findSource(descriptor));
+        table.verifyJoin(others.getFirst(), descriptor);
+        cluster.killWorker(cluster.findSource(descriptor));
+        assertThatThrownBy(() -> table.verifyJoin(others.getLast(), descriptor))
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.WORKER_LOST));
+
+        cluster.directory.invalidate(List.of(descriptor));
+
+        table.verifyJoin(others.getLast(), cluster.acquireDescriptor(spec));
+        assertThat(cluster.scans).hasSize(1);
+    }
+
+    @Test
+    void anotherBuilderProducesTheSameSections() {
+        ImageDescriptor descriptor = cluster.acquireDescriptor(spec);
+        cluster.killWorker(cluster.findSource(descriptor));
+        cluster.directory.invalidate(List.of(descriptor));
+
+        ImageDescriptor rebuilt = cluster.acquireDescriptor(spec);
+
+        assertThat(rebuilt.index().source()).isNotEqualTo(descriptor.index().source());
+        assertThat(rebuilt.listSections().stream().map(SectionDescriptor::id))
+                .isEqualTo(descriptor.listSections().stream()
+                        .map(SectionDescriptor::id)
+                        .toList());
+    }
+
+    @Test
+    void sourceThatLeftTheClusterIsNotHandedOut() {
+        Worker source = cluster.findSource(cluster.acquireDescriptor(spec));
+        cluster.removeWorker(source);
+
+        assertThat(cluster.findSource(cluster.acquireDescriptor(spec))).isNotEqualTo(source);
+    }
+
+    @Test
+    void keyIsUniqueOnlyOnceAnImageHasShownIt() {
+        assertThat(cluster.directory.isUniqueKey(TestTable.NAME, table.version(), List.of("c0")))
+                .isFalse();
+        cluster.acquireDescriptor(spec);
+        cluster.acquireDescriptor(table.createSpec(List.of(1)));
+
+        assertThat(cluster.directory.isUniqueKey(TestTable.NAME, table.version(), List.of("c0")))
+                .isTrue();
+        assertThat(cluster.directory.isUniqueKey(TestTable.NAME, table.version(), List.of("c1")))
+                .isFalse();
+        assertThat(cluster.directory.isUniqueKey(TestTable.NAME, "other", List.of("c0")))
+                .isFalse();
+    }
+
+    @Test
+    void descriptorsSurviveSerialization() throws IOException {
+        for (int rowCount : new int[] {10, 5_000}) {
+            table = TestTable.createProducts(cluster, rowCount);
+            try (ImageLease lease = cluster.acquireLease(table.createSubquerySpec(KEY))) {
+                byte[] bytes =
+                        Json.BINARY.writeValueAsBytes(lease.getDescriptors().get(TestTable.IMAGE_ID));
+                ImageDescriptor copy = Json.BINARY.readValue(bytes, ImageDescriptor.class);
+
+                assertThat(Json.BINARY.writeValueAsBytes(copy)).isEqualTo(bytes).hasSizeLessThan(2_000);
+                assertThat(copy.isInline()).isEqualTo(rowCount == 10);
+                cluster.workers.forEach(worker -> table.verifyJoin(worker, copy));
+            }
+        }
+    }
+
+    @Test
+    void cancellationCancelsTheBuildOfASubquery() {
+        cluster.runPermission = new CompletableFuture<>();
+
+        cluster.directory.acquire(List.of(table.createSubquerySpec(KEY))).cancel(false);
+
+        assertThat(cluster.runs).singleElement().matches(CompletableFuture::isCancelled);
+    }
+
+    @Test
+    void acquisitionWithoutWorkersFails() {
+        cluster.workers.forEach(cluster::removeWorker);
+
+        assertThatThrownBy(() -> cluster.acquireLease(spec)).hasMessageContaining("No live worker");
+        assertThatThrownBy(() -> cluster.acquireLease(table.createSubquerySpec(KEY)))
+                .hasMessageContaining("No live worker");
+    }
+
+    private List<CompletableFuture<ImageLease>> acquireLeases(int count) {
+        return Stream.generate(() -> cluster.directory.acquire(List.of(spec)))
+                .limit(count)
+                .toList();
+    }
+}

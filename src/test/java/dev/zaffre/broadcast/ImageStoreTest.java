@@ -1,0 +1,240 @@
+package dev.zaffre.broadcast;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.broadcast.StoreCluster.Worker;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.plan.JoinType;
+import dev.zaffre.testing.OperatorHarness;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImageStoreTest {
+    private static final List<Integer> KEY = List.of(0);
+
+    @TempDir
+    Path root;
+
+    private StoreCluster cluster;
+    private TestTable table;
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void builderSendsTwoCopiesTo32Workers() {
+        startCluster(33, StoreCluster.UNLIMITED, Map.of());
+        ImageDescriptor descriptor = acquireTableImage();
+        Worker builder = cluster.findSource(descriptor);
+        List<Worker> receivers = cluster.listWorkersExcept(builder);
+
+        runConcurrently(receivers.stream().map(worker -> () -> table.verifyJoin(worker, descriptor)));
+
+        long copySize = descriptor.listSections().stream()
+                .skip(1)
+                .mapToLong(section -> section.id().size())
+                .sum();
+        assertThat(builder.getMetric("sent_bytes")).isEqualTo(2 * copySize);
+        assertThat(receivers).allSatisfy(worker -> {
+            assertThat(worker.getMetric("received_bytes")).isEqualTo(copySize);
+            assertThat(worker.getMetric("sent_bytes")).isLessThanOrEqualTo(2 * copySize);
+        });
+    }
+
+    @Test
+    void sixteenThreadsProbeOneCopyWhileItIsSent() {
+        startCluster(4, StoreCluster.UNLIMITED, Map.of("broadcast.fan_out", "1"));
+        ImageDescriptor descriptor = acquireTableImage();
+
+        runConcurrently(cluster.workers.stream()
+                .flatMap(worker -> Stream.<Runnable>generate(() -> () -> table.verifyJoin(worker, descriptor))
+                        .limit(16)));
+
+        assertThat(cluster.workers).allMatch(worker -> worker.getMetric("loads") == 1);
+    }
+
+    @Test
+    void deadRelayIsBypassed() {
+        startCluster(3, StoreCluster.UNLIMITED, Map.of("broadcast.fan_out", "1"));
+        ImageDescriptor descriptor = acquireTableImage();
+        List<Worker> receivers = cluster.listWorkersExcept(cluster.findSource(descriptor));
+        table.verifyJoin(receivers.getFirst(), descriptor);
+
+        cluster.killWorker(receivers.getFirst());
+
+        table.verifyJoin(receivers.getLast(), descriptor);
+    }
+
+    @Test
+    void changedTruncatedOrDeletedCacheFilesAreFetchedAgain() throws IOException {
+        startCluster(2, StoreCluster.UNLIMITED, Map.of());
+        ImageDescriptor descriptor = acquireTableImage();
+        Worker worker =
+                cluster.listWorkersExcept(cluster.findSource(descriptor)).getFirst();
+        table.verifyJoin(worker, descriptor);
+        long copySize = worker.getMetric("received_bytes");
+        List<Path> files = worker.listFiles();
+
+        overwriteFile(files.get(0));
+        Files.write(files.get(1), new byte[1]);
+        Files.delete(files.get(2));
+
+        table.verifyJoin(worker, descriptor);
+        assertThat(worker.getMetric("received_bytes")).isEqualTo(2 * copySize);
+    }
+
+    @Test
+    void silentlyDamagedFileIsNeitherSentNorLoaded() throws IOException {
+        startCluster(3, 0, Map.of("broadcast.fan_out", "1", "broadcast.retention", "0"));
+        ImageDescriptor descriptor = acquireTableImage();
+        Worker builder = cluster.findSource(descriptor);
+        for (Path file : builder.listFiles()) {
+            FileTime modificationTime = Files.getLastModifiedTime(file);
+            overwriteFile(file);
+            Files.setLastModifiedTime(file, modificationTime);
+        }
+
+        for (Worker worker : List.of(cluster.listWorkersExcept(builder).getFirst(), builder)) {
+            assertFails(() -> table.verifyJoin(worker, descriptor), ErrorCode.WORKER_LOST, "no intact copy");
+        }
+        cluster.directory.invalidate(List.of(descriptor));
+
+        ImageDescriptor rebuilt = acquireTableImage();
+        cluster.workers.forEach(worker -> table.verifyJoin(worker, rebuilt));
+    }
+
+    @Test
+    void fileThatChangesDuringAJoinFailsIt() throws IOException {
+        startCluster(1, StoreCluster.UNLIMITED, Map.of());
+        Worker worker = cluster.workers.getFirst();
+        OperatorFactory join = worker.createJoinFactory(table.createJoin(JoinType.SEMI, null), acquireTableImage());
+        OperatorFactory source = OperatorHarness.createSource(table.types().subList(0, 1), table.listKeys());
+        worker.harness().run(source, join);
+        for (Path file : worker.listFiles()) {
+            Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        }
+
+        assertFails(() -> worker.harness().run(source, join), ErrorCode.DATA_CORRUPT, "changed while it was in use");
+        join.close();
+    }
+
+    @Test
+    void imageAboveTheCacheLimitIsUnloadedAndReloadedFromDisk() {
+        startCluster(2, 1024, Map.of("broadcast.retention", "0"));
+        ImageDescriptor descriptor = acquireTableImage();
+        Worker worker =
+                cluster.listWorkersExcept(cluster.findSource(descriptor)).getFirst();
+        table.verifyJoin(worker, descriptor);
+        long copySize = worker.getMetric("received_bytes");
+        assertThat(worker.store().getCachedBytes()).isLessThanOrEqualTo(1024);
+
+        waitUntil("the image is unloaded", () -> worker.store().getCachedBytes() == 0);
+
+        table.verifyJoin(worker, descriptor);
+        assertThat(worker.getMetric("loads")).isEqualTo(2);
+        assertThat(worker.getMetric("received_bytes")).isEqualTo(copySize);
+    }
+
+    @Test
+    void diskLimitDeletesOnlyImagesWithoutReferences() {
+        startCluster(1, StoreCluster.UNLIMITED, Map.of("broadcast.retention", "1s", "broadcast.disk_limit", "0"));
+        Worker worker = cluster.workers.getFirst();
+        ImageDescriptor descriptor = acquireTableImage();
+        OperatorFactory join = worker.createJoinFactory(table.createJoin(JoinType.INNER, null), descriptor);
+
+        waitUntil(
+                "the unreferenced key column is deleted",
+                () -> worker.listFiles().size() == 3);
+        table.verifyJoin(worker, descriptor);
+        join.close();
+
+        waitUntil("every section is deleted", () -> worker.listFiles().isEmpty());
+    }
+
+    @Test
+    void subqueryImageIsQueryMemoryUntilItsLeaseCloses() {
+        startCluster(2, StoreCluster.UNLIMITED, Map.of("broadcast.lease_timeout", "1h"));
+        ImageLease lease = cluster.acquireLease(table.createSubquerySpec(KEY));
+        ImageDescriptor descriptor = lease.getDescriptors().get(TestTable.IMAGE_ID);
+        cluster.workers.forEach(worker -> table.verifyJoin(worker, descriptor));
+        assertThat(cluster.findSource(descriptor).getQueryMemory())
+                .isGreaterThan(descriptor.index().id().size());
+        assertThat(cluster.workers).allMatch(worker -> worker.store().getCachedBytes() == 0);
+
+        lease.close();
+
+        waitUntil("the image is freed", this::isEverythingFreed);
+    }
+
+    @Test
+    void subqueryImageIsFreedWhenItsCoordinatorDies() {
+        startCluster(1, StoreCluster.UNLIMITED, Map.of("broadcast.lease_timeout", "1s"));
+        cluster.acquireLease(table.createSubquerySpec(KEY));
+        assertThat(isEverythingFreed()).isFalse();
+
+        cluster.coordinatorTransport.close();
+
+        waitUntil("the image is freed", this::isEverythingFreed);
+    }
+
+    @Test
+    void buildSideAboveTheMaximumSizeFails() {
+        startCluster(1, StoreCluster.UNLIMITED, Map.of("broadcast.max_size", "64KB"));
+
+        assertFails(this::acquireTableImage, ErrorCode.MEMORY_LIMIT_EXCEEDED, "broadcast.max_size (64.0KB)");
+        assertThat(isEverythingFreed()).isTrue();
+    }
+
+    private void startCluster(int workerCount, long cacheLimit, Map<String, String> settings) {
+        cluster = new StoreCluster(root, workerCount, 4096, cacheLimit, settings);
+        table = TestTable.createProducts(cluster, 5_000);
+    }
+
+    private ImageDescriptor acquireTableImage() {
+        return cluster.acquireDescriptor(table.createSpec(KEY));
+    }
+
+    private boolean isEverythingFreed() {
+        return cluster.workers.stream()
+                .allMatch(worker ->
+                        worker.getQueryMemory() == 0 && worker.listFiles().isEmpty());
+    }
+
+    private static void runConcurrently(Stream<Runnable> actions) {
+        actions.map(action -> CompletableFuture.runAsync(action, Thread.ofPlatform()::start))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private static void overwriteFile(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.wrap(new byte[] {-1, -2, -3, -4}), channel.size() / 2);
+        }
+    }
+
+    private static void assertFails(ThrowingCallable action, ErrorCode code, String messagePart) {
+        assertThatThrownBy(action)
+                .extracting(ZaffreException::from)
+                .satisfies(failure -> assertThat(failure.getCode()).isEqualTo(code))
+                .satisfies(failure -> assertThat(failure).hasMessageContaining(messagePart));
+    }
+}

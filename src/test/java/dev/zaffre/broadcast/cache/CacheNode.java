@@ -1,0 +1,47 @@
+package dev.zaffre.broadcast.cache;
+
+import dev.zaffre.broadcast.cache.SectionId.IndexSummary;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+
+/** A section cache on a loopback transport, whose distribution trees are chains. A section's view is its Buffer. */
+public final class CacheNode implements AutoCloseable {
+    final Transport transport = TestNodes.startTransport("worker");
+    final LongAdder sentBytes = new LongAdder();
+    final LongAdder receivedBytes = new LongAdder();
+
+    private final MemoryPool pool = new MemoryPool("worker.memory_limit", 1 << 20);
+    private final SectionCache cache;
+
+    public CacheNode(Path directory) {
+        SectionCache.Limits limits = new SectionCache.Limits(0, 0, Duration.ZERO, Duration.ZERO);
+        cache = new SectionCache(directory, limits, new SectionDownloader(transport, receivedBytes));
+        new SectionServer(transport, cache, 1, sentBytes).registerHandlers();
+    }
+
+    public SectionId addSection(SectionFile file) {
+        SectionId id = new SectionId(
+                "image",
+                true,
+                new IndexSummary(0, 0, true),
+                "section",
+                file.getContentHash(),
+                file.getBuffer().size());
+        cache.addSection(id, file, pool);
+        return id;
+    }
+
+    public SectionCache.Reference acquire(SectionId id, CacheNode source) {
+        return cache.acquire(id, source.transport.getAddress(), pool, (bytes, _) -> bytes);
+    }
+
+    @Override
+    public void close() {
+        cache.close();
+        transport.close();
+    }
+}

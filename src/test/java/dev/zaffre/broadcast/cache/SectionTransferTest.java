@@ -1,0 +1,167 @@
+package dev.zaffre.broadcast.cache;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.broadcast.cache.SectionProtocol.JoinRequest;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Payloads;
+import dev.zaffre.transport.Response;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sends one section down a chain whose first relay is a fake. */
+class SectionTransferTest {
+    private static final int CHUNK_COUNT = 8;
+    private static final long SIZE = (long) CHUNK_COUNT * Chunks.CHUNK_SIZE - 1000;
+
+    private final List<CacheNode> nodes = new ArrayList<>();
+    private final Transport relay = TestNodes.startTransport("relay");
+
+    @TempDir
+    Path directory;
+
+    private CacheNode source;
+    private SectionFile file;
+    private SectionId id;
+
+    @BeforeEach
+    void createSection() throws IOException {
+        source = startNode();
+        file = SectionFile.write(directory, SIZE, buffer -> {
+            Random random = new Random(1);
+            for (long index = 0; index < SIZE / 8; index++) {
+                buffer.setLong(index, random.nextLong());
+            }
+            return SIZE;
+        });
+        id = source.addSection(file);
+        relay.connect(source.transport.getAddress())
+                .call(SectionProtocol.JOIN_TREE, new JoinRequest(id, relay.getAddress()), Duration.ofSeconds(30))
+                .join();
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        relay.close();
+        nodes.forEach(CacheNode::close);
+        waitUntil("every file is deleted", () -> directory.toFile().list().length == 0);
+    }
+
+    @Test
+    void relayServesChunksWhileItWaitsForLaterOnes() {
+        CompletableFuture<Void> secondHalf = new CompletableFuture<>();
+        relay.registerSyncHandler(SectionProtocol.PING, (_, empty) -> empty);
+        serveChunks(index -> (index < CHUNK_COUNT / 2 ? CompletableFuture.completedFuture(null) : secondHalf)
+                .thenApply(_ -> copyChunk(index)));
+        CacheNode child = startNode();
+        CacheNode grandchild = startNode();
+
+        try (SectionCache.Reference _ = child.acquire(id, source)) {
+            waitUntil("the child has joined the tree", () -> child.receivedBytes.sum() > 0);
+            try (SectionCache.Reference reference = grandchild.acquire(id, source)) {
+                waitUntil("half has passed through the child", () -> grandchild.receivedBytes.sum() >= SIZE / 2);
+                assertThat(reference.getView()).isNotDone();
+                secondHalf.complete(null);
+                verifyContent(reference);
+            }
+        }
+        assertThat(source.sentBytes.sum()).isZero();
+    }
+
+    @Test
+    void pausedRelayIsBypassedAndItsChunksAreKept() {
+        relay.registerHandler(SectionProtocol.PING, (_, _, _) -> new CompletableFuture<>());
+        serveChunks(
+                index -> index < 3 ? CompletableFuture.completedFuture(copyChunk(index)) : new CompletableFuture<>());
+
+        verifyDownload();
+
+        assertThat(source.sentBytes.sum()).isEqualTo(SIZE - 3L * Chunks.CHUNK_SIZE);
+    }
+
+    @Test
+    void damagedChunkIsRequestedAgain() {
+        relay.registerSyncHandler(SectionProtocol.PING, (_, empty) -> empty);
+        AtomicInteger requestCount = new AtomicInteger();
+        serveChunks(index -> {
+            ByteBuf chunk = copyChunk(index);
+            return CompletableFuture.completedFuture(requestCount.incrementAndGet() == 2 ? chunk.setInt(64, 0) : chunk);
+        });
+
+        verifyDownload();
+
+        assertThat(requestCount).hasValue(CHUNK_COUNT + 1);
+    }
+
+    @Test
+    void relayThatKeepsSendingShortChunksIsBypassed() {
+        serveChunks(index -> CompletableFuture.completedFuture(copyChunk(index).writerIndex(10)));
+
+        verifyDownload();
+
+        assertThat(source.sentBytes.sum()).isEqualTo(SIZE);
+    }
+
+    @Test
+    void failedLoadWakesEveryWaiterAndTheNextLoadSucceeds() {
+        relay.close();
+        CacheNode child = startNode();
+        CacheNode emptyNode = startNode();
+        List<SectionCache.Reference> references = new ArrayList<>();
+        while (references.size() < 15) {
+            references.add(child.acquire(id, emptyNode));
+        }
+        references.forEach(
+                reference -> assertThatThrownBy(reference.getView()::join).hasMessageContaining("no intact copy"));
+
+        try (SectionCache.Reference reference = child.acquire(id, source)) {
+            verifyContent(reference);
+        }
+        references.forEach(SectionCache.Reference::close);
+    }
+
+    private CacheNode startNode() {
+        nodes.add(new CacheNode(directory));
+        return nodes.getLast();
+    }
+
+    private void serveChunks(IntFunction<CompletableFuture<ByteBuf>> chunkOfIndex) {
+        relay.registerHandler(
+                SectionProtocol.GET_CHUNK,
+                (_, request, _) -> chunkOfIndex
+                        .apply(request.chunkIndex())
+                        .thenApply(chunk -> new Response<>(Empty.INSTANCE, chunk)));
+    }
+
+    private ByteBuf copyChunk(int chunkIndex) {
+        return Payloads.copyOf(Chunks.slice(file.getBuffer().asSegment(), chunkIndex));
+    }
+
+    private void verifyDownload() {
+        try (SectionCache.Reference reference = startNode().acquire(id, source)) {
+            verifyContent(reference);
+        }
+    }
+
+    private void verifyContent(SectionCache.Reference reference) {
+        Buffer content = (Buffer) reference.getView().join();
+        assertThat(content.asSegment().mismatch(file.getBuffer().asSegment())).isEqualTo(-1);
+    }
+}

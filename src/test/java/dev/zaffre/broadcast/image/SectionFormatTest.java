@@ -1,0 +1,180 @@
+package dev.zaffre.broadcast.image;
+
+import static dev.zaffre.testing.RandomRows.toComparable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.testing.RandomRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SectionFormatTest {
+    private final OperatorHarness harness = new OperatorHarness(4096);
+    private final MemoryContext memory = harness.getFragment().memory();
+    private final Random random = new Random(1);
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void closeHarness() {
+        harness.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 300, 6_000})
+    void columnsOfEveryTypeKeepTheirValues(int rowCount) throws IOException {
+        for (int repetition = 0; repetition < 4; repetition++) {
+            for (Type type : RandomRows.ALL_TYPES) {
+                verifyColumn(type, RandomRows.generateRows(random, List.of(type), rowCount));
+            }
+        }
+    }
+
+    @Test
+    void narrowValuesTakeFewBytes() throws IOException {
+        int rowCount = 20_000;
+
+        assertThat(verifyColumn(Type.BIGINT, createColumn(rowCount, row -> (1L << 60) + row)))
+                .isLessThan(2 * rowCount + 200);
+        assertThat(verifyColumn(Type.VARCHAR, createColumn(rowCount, row -> "label_" + row % 40)))
+                .isLessThan(rowCount + 700);
+        assertThat(verifyColumn(Type.VARCHAR, createColumn(rowCount, row -> "label_" + row % 300)))
+                .isLessThan(2 * rowCount + 4_000);
+        assertThat(verifyColumn(Type.VARCHAR, createColumn(rowCount, "%012d"::formatted)))
+                .isLessThan(12 * rowCount + 200);
+    }
+
+    @Test
+    void longTextIsCompressedAndRandomBytesAreNot() throws IOException {
+        int rowCount = 12_000;
+        List<String> words = Stream.generate(() -> Long.toString(random.nextLong(1L << 32), 36))
+                .limit(100)
+                .toList();
+        List<List<Object>> text = createColumn(
+                rowCount,
+                row -> row % 97 == 0
+                        ? RandomRows.generateRows(random, List.of(Type.VARCHAR), 1)
+                                .getFirst()
+                                .getFirst()
+                        : random.ints(20, 0, words.size()).mapToObj(words::get).collect(Collectors.joining(" ")));
+        List<List<Object>> noise = createColumn(rowCount, _ -> {
+            byte[] bytes = new byte[100];
+            random.nextBytes(bytes);
+            return bytes;
+        });
+
+        assertThat(verifyColumn(Type.VARCHAR, text)).isLessThan(60 * rowCount);
+        assertThat(verifyColumn(Type.VARBINARY, noise)).isLessThan(100 * rowCount + 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 15, 16, 1_000, 131_071, 131_072})
+    void indexFindsExactlyItsKeys(int rowCount) throws IOException {
+        long[] keys = LongStream.concat(LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE), random.longs(rowCount - 2))
+                .toArray();
+        KeyIndex index = new KeyIndex(writeTwice(
+                Type.BIGINT, createColumn(rowCount, row -> keys[row]), table -> new KeyIndexWriter(table, List.of(0))));
+        KeyProbe probe = new KeyProbe(List.of(0), rowCount);
+
+        assertThat(probe.findMatches(createBatch(keys, 0), index, null)).isEqualTo(rowCount);
+        assertThat(probe.getFirstRows()).isEqualTo(IntStream.range(0, rowCount).toArray());
+        for (long flippedBit : new long[] {1, 1L << 31, 1L << 62}) {
+            assertThat(probe.findMatches(createBatch(keys, flippedBit), index, null))
+                    .isZero();
+        }
+        Buffer allRows = memory.allocate(Bitmaps.getSize(rowCount));
+        allRows.fill((byte) -1);
+        LongStream.Builder words = LongStream.builder();
+        index.getTable().forEachWord(allRows, words);
+        assertThat(words.build().sorted().toArray())
+                .isEqualTo(Arrays.stream(keys).sorted().toArray());
+    }
+
+    @Test
+    void truncatedSectionIsRefused() throws IOException {
+        List<List<Object>> rows = createColumn(100, row -> "name " + row);
+        Buffer column = writeTwice(Type.VARCHAR, rows, table -> new ColumnWriter(table, 0));
+        Buffer index = writeTwice(Type.VARCHAR, rows, table -> new KeyIndexWriter(table, List.of(0)));
+
+        for (int missingSize = 8; missingSize < 1_000; missingSize += 24) {
+            Buffer shortColumn = column.slice(0, column.size() - missingSize);
+            Buffer shortIndex = index.slice(0, index.size() - missingSize);
+            assertThatThrownBy(() -> new ColumnSection(shortColumn, Type.VARCHAR, memory))
+                    .isInstanceOf(ZaffreException.class);
+            assertThatThrownBy(() -> new KeyIndex(shortIndex)).hasMessageContaining("Invalid broadcast section");
+        }
+    }
+
+    /** Returns the size of the section. */
+    private long verifyColumn(Type type, List<List<Object>> rows) throws IOException {
+        Buffer section = writeTwice(type, rows, table -> new ColumnWriter(table, 0));
+        int[] rowIndexes = IntStream.range(0, Math.max(1, rows.size())).toArray();
+        Vector vector = new ColumnSection(section, type, memory)
+                .gather(rowIndexes, rowIndexes.length, new ScratchVector(type, memory));
+        assertThat(toComparable(createColumn(rows.size(), row -> JavaValues.get(vector, row))))
+                .isEqualTo(toComparable(rows));
+        return section.size();
+    }
+
+    /** Checks that batch sizes and staging files do not affect the bytes, and returns them at another address. */
+    private Buffer writeTwice(Type type, List<List<Object>> rows, Function<StagedTable, SectionWriter> writerFactory)
+            throws IOException {
+        Batch batch = harness.createBatch(List.of(type), rows);
+        List<byte[]> sections = new ArrayList<>();
+        for (int batchSize : new int[] {4096, 77}) {
+            try (MemoryContext buildMemory = memory.createChild();
+                    StagedTable table = new StagedTable(List.of(type), buildMemory, directory)) {
+                for (int row = 0; row < rows.size(); row += batchSize) {
+                    table.append(batch.slice(row, Math.min(batchSize, rows.size() - row)));
+                    if (row % 1001 == 77) {
+                        table.flush();
+                    }
+                }
+                table.seal();
+                SectionWriter writer = writerFactory.apply(table);
+                Buffer target = buildMemory.allocateZeroed(writer.getMaxSize());
+                sections.add(NativeMemory.toArray(target.address(), (int) writer.write(target)));
+            }
+        }
+        assertThat(sections.getFirst()).isEqualTo(sections.getLast());
+        Buffer copy = memory.allocate(sections.getFirst().length);
+        NativeMemory.copyFromArray(sections.getFirst(), 0, copy.address(), (int) copy.size());
+        return copy;
+    }
+
+    private Batch createBatch(long[] keys, long flippedBits) {
+        return harness.createBatch(List.of(Type.BIGINT), createColumn(keys.length, row -> keys[row] ^ flippedBits));
+    }
+
+    private static List<List<Object>> createColumn(int rowCount, Function<Integer, Object> valueOfRow) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(row -> Collections.singletonList(valueOfRow.apply(row)))
+                .toList();
+    }
+}
