@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One lock and one memory budget, for one hash partition of every cache of a worker. All methods, and all access to
- * the tables, need this object's monitor.
+ * One lock and one memory budget, for one hash partition of every cache of a worker. All access to the tables, and every method but {@link #isBypassed}, needs this object's monitor.
  */
 final class CachePartition {
     /** Less growth than this does not repay a rebuild. */
     private static final double MIN_GROWTH_FACTOR = 1.2;
+
+    /** Rebuilding a table of this size takes a few milliseconds. */
+    private static final long BYPASS_BYTE_COUNT = 2 << 20;
 
     private static final double RETAINED_FRACTION = 0.6;
     /** A table that was idle for this long counts as twice its size when a victim is chosen. */
@@ -25,9 +27,19 @@ final class CachePartition {
 
     private final long maxByteCount;
     private final List<Member> members = new ArrayList<>();
+    private volatile boolean isBypassed;
 
     CachePartition(long maxByteCount) {
         this.maxByteCount = maxByteCount;
+    }
+
+    /** Returns whether a long rebuild holds the lock. Tasks then request their keys instead of blocking a thread. */
+    boolean isBypassed() {
+        return isBypassed;
+    }
+
+    void setBypassed(boolean bypassed) {
+        isBypassed = bypassed;
     }
 
     void addTable(RowCache cache, RowTable table) {
@@ -47,9 +59,9 @@ final class CachePartition {
         shrinkTables(maxByteCount - byteCount, 2.5 * byteCount);
         double growthFactor = Math.min(2, 1 + (double) (maxByteCount - getByteCount()) / byteCount);
         if (growthFactor >= MIN_GROWTH_FACTOR) {
-            table.rebuild((int) Math.min(1 << 30, table.getCapacity() * growthFactor), table.getEntryCount());
+            rebuildTable(table, (int) Math.min(1 << 30, table.getCapacity() * growthFactor), table.getEntryCount());
         } else {
-            table.rebuild(table.getCapacity(), (int) (table.getEntryCount() * RETAINED_FRACTION));
+            rebuildTable(table, table.getCapacity(), (int) (table.getEntryCount() * RETAINED_FRACTION));
         }
     }
 
@@ -75,8 +87,17 @@ final class CachePartition {
             if (victim == null) {
                 return;
             }
-            victim.rebuild((int) (victim.getCapacity() * RETAINED_FRACTION), (int)
+            rebuildTable(victim, (int) (victim.getCapacity() * RETAINED_FRACTION), (int)
                     (victim.getEntryCount() * RETAINED_FRACTION));
+        }
+    }
+
+    private void rebuildTable(RowTable table, int capacity, int maxEntryCount) {
+        setBypassed(table.getByteCount() >= BYPASS_BYTE_COUNT);
+        try {
+            table.rebuild(capacity, maxEntryCount);
+        } finally {
+            setBypassed(false);
         }
     }
 

@@ -61,11 +61,13 @@ final class CacheProber {
         partitionedKeys.loadKeys(keys, rows.getRowCount());
         partitionedKeys.visitPartitions((partitionIndex, start, end) -> {
             CachePartition partition = cache.getPartition(partitionIndex);
-            synchronized (partition) {
-                RowTable table = cache.getTable(partitionIndex);
-                table.locateKeys(partitionedKeys, start, end);
-                writeRows(table, keys, start, end, rows);
-                partition.enforceBudget();
+            if (!partition.isBypassed()) {
+                synchronized (partition) {
+                    RowTable table = cache.getTable(partitionIndex);
+                    table.locateKeys(partitionedKeys, start, end);
+                    writeRows(table, keys, start, end, rows);
+                    partition.enforceBudget();
+                }
             }
             return 0;
         });
@@ -89,6 +91,12 @@ final class CacheProber {
     /** Returns the number of PENDING rows. */
     private int probePartition(int partitionIndex, Vector keys, int start, int end, ProbeResult result) {
         CachePartition partition = result.getCache().getPartition(partitionIndex);
+        if (partition.isBypassed()) {
+            for (int position = start; position < end; position++) {
+                claimKey(position, result);
+            }
+            return end - start;
+        }
         synchronized (partition) {
             RowTable table = result.getCache().getTable(partitionIndex);
             table.locateKeys(partitionedKeys, start, end);
@@ -146,16 +154,23 @@ final class CacheProber {
                 return;
             }
         }
-        if (claimedCount == 0) {
-            ownDependencyIndex = result.addOwnGroup(isInteractive);
-        }
+        long pendingHeader = claimKey(position, result);
         if (header == 0) {
             table.addKey(slot, hash, keys, row);
         }
-        RowTable.setHeader(slot, RowHeader.createPending(result.getGroupId(ownDependencyIndex), claimedCount));
-        result.getRows().setHeader(row, RowHeader.createPending(ownDependencyIndex, claimedCount));
-        claimedRows[claimedCount] = row;
-        claimedHashes[claimedCount++] = hash;
+        RowTable.setHeader(slot, pendingHeader);
+    }
+
+    /** Adds a key to the own group, and returns the header with which other probes find it there. */
+    private long claimKey(int position, ProbeResult result) {
+        if (claimedCount == 0) {
+            ownDependencyIndex = result.addOwnGroup(isInteractive);
+        }
+        int keyIndex = claimedCount++;
+        claimedRows[keyIndex] = partitionedKeys.getRow(position);
+        claimedHashes[keyIndex] = partitionedKeys.getHash(position);
+        result.getRows().setHeader(claimedRows[keyIndex], RowHeader.createPending(ownDependencyIndex, keyIndex));
+        return RowHeader.createPending(result.getGroupId(ownDependencyIndex), keyIndex);
     }
 
     /** Returns the dependency index of a group. An interactive query does not wait for a bulk group, which may queue. */

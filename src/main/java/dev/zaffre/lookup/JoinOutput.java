@@ -13,7 +13,6 @@ import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an input batch and its looked-up rows into the output of a lookup join. */
@@ -33,10 +32,11 @@ final class JoinOutput {
                 node.lookupColumns().stream().mapToInt(cacheColumns::indexOf).toArray();
         residual = node.residual() == null ? null : new Predicate(node.residual(), memory);
         List<Type> lookupTypes = node.lookupColumns().stream().map(Column::type).toList();
-        decodedColumns = createScratch(lookupTypes.stream(), memory);
-        residualColumns =
-                createScratch(Stream.concat(node.input().getOutputTypes().stream(), lookupTypes.stream()), memory);
-        outputColumns = createScratch(node.getOutputTypes().stream(), memory);
+        List<Type> residualTypes = new ArrayList<>(node.input().getOutputTypes());
+        residualTypes.addAll(lookupTypes);
+        decodedColumns = ScratchVector.createAll(lookupTypes, memory);
+        residualColumns = ScratchVector.createAll(residualTypes, memory);
+        outputColumns = ScratchVector.createAll(node.getOutputTypes(), memory);
     }
 
     /** Returns the output, which aliases both arguments and is valid until the next call; absent if it has no rows. */
@@ -121,9 +121,5 @@ final class JoinOutput {
             columns.add(targets.get(index).gather(batch.getColumn(index), matchedRows, matchCount));
         }
         return new Batch(matchCount, columns, batch.sourceId());
-    }
-
-    private static List<ScratchVector> createScratch(Stream<Type> types, MemoryContext memory) {
-        return types.map(type -> new ScratchVector(type, memory)).toList();
     }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The distinct keys that one probe was the first to miss, and their rows as they arrive. Any batch of any query that
+ * The keys that one probe was the first to miss, and their rows as they arrive. Any batch of any query that
  * needs one of them holds a reference. The group belongs to the worker: it lives until its last reference is released,
  * and from then on its keys are no longer sent or retried. Keys and rows are read-only once it is complete.
  */

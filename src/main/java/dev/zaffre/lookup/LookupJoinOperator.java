@@ -102,11 +102,7 @@ final class LookupJoinOperator implements Operator {
 
     @Override
     public @Nullable Batch getOutput() {
-        if (emittedBatch != null) {
-            emittedBatch.reset();
-            spareBatches.push(emittedBatch);
-            emittedBatch = null;
-        }
+        recycleEmittedBatch();
         while (!queue.isEmpty() && findBlocker() == null) {
             HeldBatch held = queue.remove();
             emittedBatch = held;
@@ -116,9 +112,7 @@ final class LookupJoinOperator implements Operator {
             if (batch != null) {
                 return batch;
             }
-            held.reset();
-            spareBatches.push(held);
-            emittedBatch = null;
+            recycleEmittedBatch();
         }
         return null;
     }
@@ -221,6 +215,14 @@ final class LookupJoinOperator implements Operator {
     private void countQueuedBatch(HeldBatch held, int sign) {
         queuedInputBytes += sign * held.getInputByteCount();
         queuedRowCount += (long) sign * held.getRowCount();
+    }
+
+    private void recycleEmittedBatch() {
+        if (emittedBatch != null) {
+            emittedBatch.reset();
+            spareBatches.push(emittedBatch);
+            emittedBatch = null;
+        }
     }
 
     private HeldBatch acquireBatch() {

@@ -102,6 +102,10 @@ public final class LookupService implements AutoCloseable {
         registry.close();
     }
 
+    CacheRegistry getRegistry() {
+        return registry;
+    }
+
     /** Sorts the columns, so that queries share a cache whatever their column order. */
     private static Projection createProjection(PlanNode.LookupJoin node) {
         List<Column> columns = node.lookupColumns().stream()

@@ -3,6 +3,7 @@ package dev.zaffre.simulator;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
@@ -38,9 +39,8 @@ final class RowReader {
         keyDecoder = new BatchDecoder(List.of(table.keyType()), memory);
         encoder = new BatchEncoder(memory);
         rows = new RowBlock(table.format(), memory);
-        columns = table.columns().stream()
-                .map(column -> new ScratchVector(column.type(), memory))
-                .toList();
+        columns = ScratchVector.createAll(
+                table.columns().stream().map(Column::type).toList(), memory);
         statuses = memory.allocate((long) Long.BYTES * SimulatorProtocol.MAX_KEY_COUNT);
     }
 

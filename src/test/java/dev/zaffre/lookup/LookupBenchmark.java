@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
 /**
  * Measures one worker's lookup join against a simulator in another process, which serves {@code customer_profile} of
  * the {@code host} dataset. Arguments: data directory, {@code burst|sequential|misses|export}, the columns to fetch
- * (comma-separated), the task count, then settings such as {@code lookup.endpoints=127.0.0.1:8480}.
+ * (comma-separated), the task count, then settings such as {@code lookup.endpoints=127.0.0.1:8480}. {@code sequential} is a shorter {@code burst}, for use with {@code lookup.max_in_flight_requests=1}.
  */
 public final class LookupBenchmark {
     private static final int BATCH_SIZE = 4096;

@@ -4,9 +4,12 @@ import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
 import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.lookup.LookupFixture.Query;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.LookupSource;
+import dev.zaffre.lookup.source.Projection;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +133,26 @@ class LookupCacheTest {
             store.listOpenRequests().forEach(FakeStore.Request::answer);
             store.requestAction = FakeStore.Request::answer;
             assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+        }
+    }
+
+    @Test
+    void requestsTheKeysOfAPartitionThatIsBeingRebuiltInsteadOfWaiting() {
+        List<Long> keys = createKeys(0, 1_000);
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            fixture.runJoin(keys);
+            store.requests.clear();
+            Projection projection = new Projection("profiles", Type.BIGINT, LookupFixture.NAME_COLUMN);
+            RowCache cache = fixture.service.getRegistry().acquireCache(projection, System.nanoTime());
+            CachePartition partition = cache.getPartition(0);
+            synchronized (partition) {
+                partition.setBypassed(true);
+                assertThat(CompletableFuture.supplyAsync(() -> fixture.runJoin(keys)))
+                        .succeedsWithin(Duration.ofSeconds(30))
+                        .isEqualTo(createExpectedRows("v1", keys));
+            }
+            assertThat(store.listRequestedKeys()).hasSizeBetween(1, 100);
+            cache.release();
         }
     }
 

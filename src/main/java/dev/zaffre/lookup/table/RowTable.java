@@ -40,7 +40,7 @@ public final class RowTable {
         this.slotSize = ROW_OFFSET + format.getRowSize() + (storesKeyBytes ? Long.BYTES : 0);
         this.heap = new StringHeap(memory);
         this.bucketSlotCount = Integer.highestOneBit(Math.clamp(MAX_BUCKET_SIZE / slotSize, 1, MAX_BUCKET_SLOT_COUNT));
-        this.capacity = Math.ceilDiv(Math.max(MIN_CAPACITY, capacity), bucketSlotCount) * bucketSlotCount;
+        this.capacity = Math.max(MIN_CAPACITY, capacity) & -bucketSlotCount;
         this.slots = memory.allocateZeroed((long) slotSize * this.capacity);
     }
 
