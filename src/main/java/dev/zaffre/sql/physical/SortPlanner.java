@@ -31,9 +31,8 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
         if (sort.order().isEmpty()) {
             return applyLimit(input.hasOneTask() ? input : gatherLimited(input, rowCount));
         }
-        RowStream sorted =
-                planOrder(input, required, rowCount).withOrdered(true).select(required);
-        return sort.dropsRows() ? applyLimit(sorted) : sorted;
+        RowStream sorted = planOrder(input, required, rowCount).withOrdered(true);
+        return (sort.dropsRows() ? applyLimit(sorted) : sorted).select(required);
     }
 
     private RowStream gatherLimited(RowStream input, double rowCount) {

@@ -1,0 +1,107 @@
+package dev.zaffre.sql;
+
+import static dev.zaffre.sql.Plans.plan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DialectTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '"', textBlock = """
+            7 / 2                                      @ INTEGER        @ 3
+            7 / 2::float8                              @ DOUBLE         @ 3.5
+            -2147483648                                @ INTEGER        @ -2147483648
+            2147483648                                 @ BIGINT         @ 2147483648
+            1.25 * 0.125                               @ DECIMAL(6,5)   @ 0.15625
+            2 / 3.0                                    @ DECIMAL(12,10) @ 0.6666666667
+            round(2.345, 2)                            @ DECIMAL(4,2)   @ 2.35
+            CAST('12' AS int8)                         @ BIGINT         @ 12
+            ('1.5')::numeric                           @ DECIMAL(2,1)   @ 1.5
+            'abcdef'::varchar(3)                       @ VARCHAR        @ abc
+            CASE WHEN TRUE THEN 'a' ELSE 'longer' END || '.' @ VARCHAR  @ a.
+            'n' || 1 + 2 * 3                           @ VARCHAR        @ n7
+            1 + 2 || 'é日本'                            @ VARCHAR        @ 3é日本
+            'it''s' /* a /* nested */ comment */       @ VARCHAR        @ it's
+            concat_ws('-', 'a', NULL, 1)               @ VARCHAR        @ a-1
+            trim(TRAILING 'x' FROM 'xax')              @ VARCHAR        @ xa
+            position('b' IN 'ab')                      @ INTEGER        @ 2
+            DATE '2024-01-31' + INTERVAL '1 month'     @ TIMESTAMP      @ 2024-02-29T00:00
+            DATE '2024-01-01' + INTERVAL '1.5 days' * 2 @ TIMESTAMP     @ 2024-01-04T00:00
+            DATE '2024-03-01' - 1                      @ DATE           @ 2024-02-29
+            DATE '2024-03-01' - '2024-02-01'           @ INTEGER        @ 29
+            extract(epoch FROM TIMESTAMP '2024-01-01 00:00:01.5' - DATE '2024-01-01') @ DECIMAL(19,6) @ 1.500000
+            DATE '2024-01-02' >= '2024-01-01'::date    @ BOOLEAN        @ true
+            1 NOT IN (2, NULL)                         @ BOOLEAN        @
+            CASE WHEN FALSE THEN 1 / 0 ELSE 5 END      @ INTEGER        @ 5
+            """)
+    void constantsHaveThePostgresqlValue(String expression, String expectedType, String expectedText) {
+        PlanNode.Project project = (PlanNode.Project)
+                plan("SELECT " + expression + "; -- end").getRoot().root();
+        Literal literal = (Literal) project.projections().getFirst();
+
+        assertThat(literal.type()).hasToString(expectedType);
+        assertThat(literal.text()).isEqualTo(expectedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sum(quantity)                | BIGINT
+            sum(sale_id)                 | DECIMAL(38,0)
+            sum(amount)                  | DECIMAL(38,2)
+            sum(amount * unit_price)     | DECIMAL(38,4)
+            avg(quantity)                | DECIMAL(20,10)
+            avg(amount::real)            | DOUBLE
+            sum(amount) / sum(quantity)  | DECIMAL(38,10)
+            count(DISTINCT channel)      | BIGINT
+            """)
+    void aggregatesWiden(String expression, String expectedType) {
+        assertThat(plan("SELECT " + expression + " FROM sales")
+                        .columns()
+                        .getFirst()
+                        .type())
+                .hasToString(expectedType);
+    }
+
+    @Test
+    void columnsHaveThePostgresqlNames() {
+        QueryPlan plan = plan(
+                "SELECT USERID, date, sum(value), sum(year), count + 1, year::text, 1::int8, 2 AS \"Mixed Case\", 3 AS End"
+                        + " FROM events GROUP BY userid, date, count, year");
+
+        assertThat(plan.columns())
+                .extracting(Column::name)
+                .containsExactly("userid", "date", "sum", "sum", "?column?", "year", "int8", "Mixed Case", "end");
+    }
+
+    @Test
+    void starRepeatsNamesAndPutsMergedColumnsFirst() {
+        assertThat(plan("SELECT * FROM store a JOIN store b USING (region), store c")
+                        .columns())
+                .extracting(Column::name)
+                .containsExactly(
+                        "region",
+                        "store_id",
+                        "store_name",
+                        "store_id",
+                        "store_name",
+                        "store_id",
+                        "store_name",
+                        "region");
+        assertThat(plan("SELECT * FROM store a, store b").columns())
+                .extracting(Column::name)
+                .containsOnly("store_id", "store_name", "region");
+    }
+
+    @Test
+    void unusedNestedColumnIsHarmless() {
+        assertThat(plan("SELECT value FROM (SELECT * FROM events) e").columns())
+                .containsExactly(new Column("value", Type.DOUBLE));
+    }
+}

@@ -1,0 +1,195 @@
+package dev.zaffre.sql;
+
+import static dev.zaffre.sql.Plans.describeScanFilter;
+import static dev.zaffre.sql.Plans.describeShape;
+import static dev.zaffre.sql.Plans.plan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlanShapeTest {
+    private static final String MONTH = " s.sale_date BETWEEN '2026-11-01' AND '2026-11-30'";
+    private static final String EXPORT =
+            "SELECT s.sale_id, p.sku, c.segment, s.amount FROM sales s JOIN product p USING (product_id)"
+                    + " LEFT JOIN customer_profile c ON s.customer_id = c.customer_id WHERE" + MONTH;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sales s, product p, store t, customer_profile c",
+                "customer_profile c, store t, product p, sales s"
+            })
+    void largestTableProbesSelectiveJoinsFirstAndLookupsLast(String tables) {
+        QueryPlan plan = plan(
+                "SELECT p.sku, c.city FROM " + tables
+                        + " WHERE c.customer_id = s.customer_id AND p.product_id = s.product_id AND t.store_id = s.store_id AND t.region = 'r'");
+
+        assertThat(describeShape(plan))
+                .containsExactly("SOURCE: sales, SEMI, INNER, INNER lookup -> Gather", "ROOT: RemoteSource");
+        assertThat(plan.images()).hasSize(2).allMatch(ImageSpec.TableImage.class::isInstance);
+    }
+
+    @Test
+    void fewGroupsAreCombinedOnTheWayToTheRoot() {
+        QueryPlan plan = plan("SELECT channel, avg(amount) FROM sales GROUP BY 1 ORDER BY 2");
+
+        assertThat(describeShape(plan))
+                .containsExactly("SOURCE: sales, Partial -> Gather", "ROOT: RemoteSource, Aggregate, Project, Sort");
+        assertThat(((Output.Gather) plan.fragments().getFirst().output()).combiner())
+                .isInstanceOf(PlanNode.Aggregate.class);
+        assertThat(plan.estimatedRowCount()).isEqualTo(4);
+        assertThat(plan.ordered()).isTrue();
+    }
+
+    @Test
+    void dependentGroupKeysAreFetchedAfterTheTopN() {
+        assertThat(describeShape(
+                        "SELECT p.product_id, p.product_name, sum(amount) FROM sales s JOIN product p USING (product_id) WHERE"
+                                + MONTH + " GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"))
+                .containsExactly(
+                        "SOURCE: sales, SEMI, Partial -> Hash",
+                        "PARTITIONED: RemoteSource, Aggregate, Project, Sort -> Gather",
+                        "SINGLE: RemoteSource, Sort, Project, LEFT, Project -> Gather",
+                        "ROOT: RemoteSource");
+    }
+
+    @Test
+    void decoratingJoinsFollowTheTopN() {
+        assertThat(describeShape(EXPORT + " ORDER BY s.sale_time LIMIT 100"))
+                .containsExactly(
+                        "SOURCE: sales, SEMI, Sort -> Gather",
+                        "SINGLE: RemoteSource, Sort, Project, LEFT, LEFT lookup, Project -> Gather",
+                        "ROOT: RemoteSource");
+    }
+
+    @Test
+    void groupsOfTheLookupKeyAreLookedUpAtTheReducers() {
+        assertThat(describeShape(
+                        "SELECT s.customer_id, c.city, sum(amount) FROM sales s JOIN customer_profile c USING (customer_id)"
+                                + " WHERE c.segment = 'x' GROUP BY 1, 2 ORDER BY 3 LIMIT 100000"))
+                .containsExactly(
+                        "SOURCE: sales, Partial -> Hash",
+                        "PARTITIONED: RemoteSource, Aggregate, INNER lookup, Project, Sort -> Merge",
+                        "ROOT: RemoteSource, Limit");
+    }
+
+    @Test
+    void aggregationStaysAboveALookupIfItsInputIsSmallOrCanFail() {
+        String from = " FROM sales s JOIN customer_profile c USING (customer_id)";
+
+        assertThat(describeShape("SELECT c.city, count(*)" + from + " WHERE s.store_id = 1 AND" + MONTH + " GROUP BY 1")
+                        .getFirst())
+                .isEqualTo("SOURCE: sales, INNER lookup, Partial -> Gather");
+        assertThat(describeShape("SELECT c.city, sum(amount / quantity)" + from + " GROUP BY 1")
+                        .getFirst())
+                .startsWith("SOURCE: sales, INNER lookup");
+        assertThat(describeShape("SELECT c.city, sum(amount * quantity)" + from + " GROUP BY 1")
+                        .getFirst())
+                .isEqualTo("SOURCE: sales, Project, Partial -> Hash");
+    }
+
+    @Test
+    void exportsEndInARootThatOnlyForwards() {
+        assertThat(describeShape(EXPORT))
+                .containsExactly("SOURCE: sales, INNER, LEFT lookup, Project -> Gather", "ROOT: RemoteSource");
+        assertThat(describeShape(EXPORT + " ORDER BY s.sale_time"))
+                .containsExactly(
+                        "SOURCE: sales, INNER, LEFT lookup, Project -> Range",
+                        "PARTITIONED: RemoteSource, Sort, Project -> Concatenate",
+                        "ROOT: RemoteSource");
+    }
+
+    @Test
+    void sortStrategyOverridesTheEstimate() {
+        QueryPlanner planner =
+                new QueryPlanner(new RetailCatalog(), new Configuration(Map.of("sort.strategy", "merge")));
+
+        assertThat(describeShape(planner.plan("SELECT sale_id FROM sales ORDER BY 1")))
+                .containsExactly("SOURCE: sales, Sort -> Merge", "ROOT: RemoteSource");
+    }
+
+    @Test
+    void smallerPreservedSideIsBroadcastAndItsUnmatchedRowsAreEmittedOnce() {
+        assertThat(describeShape("SELECT region, sale_id FROM store LEFT JOIN sales USING (store_id)"))
+                .containsExactly(
+                        "SOURCE: sales, MATCHED_ROWS -> Gather",
+                        "SOURCE: sales, INNER, Project -> Gather",
+                        "SINGLE: RemoteSource, UnmatchedRows, Project -> Gather",
+                        "ROOT: RemoteSource");
+    }
+
+    @Test
+    void sideThatIsNotRepeatableIsEvaluatedOnce() {
+        QueryPlan plan = plan(
+                "SELECT region, sale_id FROM store LEFT JOIN (SELECT * FROM sales LIMIT 99999) s USING (store_id)");
+
+        assertThat(describeShape(plan).getFirst()).startsWith("SOURCE: store, LEFT");
+    }
+
+    @Test
+    void hugeBuildSideWithASelectiveFilterGetsAPrivateImage() {
+        QueryPlan plan =
+                plan("SELECT a.sale_id, b.sale_id FROM sales b JOIN sales a USING (customer_id) WHERE b.store_id = 1");
+
+        assertThat(plan.images())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        ImageSpec.QueryImage.class,
+                        image -> assertThat(image.plan().estimatedRowCount()).isEqualTo(200_000));
+    }
+
+    @Test
+    void constantKeysDriveALookup() {
+        assertThat(describeShape("SELECT city FROM customer_profile WHERE customer_id = 1 OR customer_id = '2'"))
+                .containsExactly("SINGLE: Values, INNER lookup -> Gather", "ROOT: RemoteSource");
+    }
+
+    @Test
+    void correlatedAggregateIsGroupedByItsKeyWithoutReadingTheOuterTableTwice() {
+        QueryPlan plan = plan(
+                "SELECT sale_id FROM sales s WHERE unit_price > (SELECT avg(unit_cost) FROM product p WHERE p.brand = s.channel)");
+
+        assertThat(describeShape(plan).getFirst()).isEqualTo("SOURCE: sales, SEMI -> Gather");
+        assertThat(describeShape(((ImageSpec.QueryImage) plan.images().getFirst()).plan())
+                        .getFirst())
+                .isEqualTo("SOURCE: product, Partial -> Gather");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            50 < amount                                     | (amount > 50.00)
+            store_id = '7'                                  | (store_id = 7)
+            store_id = 7.5                                  | (store_id = 7.5)
+            NOT (store_id < 1 + 2)                          | (store_id >= 3)
+            store_id = 1 OR store_id = 2.0                  | in(store_id, 1, 2)
+            sale_date <= DATE '2026-01-31' + INTERVAL '1' MONTH | (sale_date < '2026-03-01')
+            sale_time::date = '2026-01-01'                  | ((sale_time >= '2026-01-01T00:00') AND (sale_time < '2026-01-02T00:00'))
+            extract(year FROM sale_date) > 2025             | (sale_date >= '2026-01-01')
+            10 / quantity > 1 AND channel = 'a' AND quantity <> 0 | ((quantity <> 0) AND (channel = 'a') AND ((10 / quantity) > 1))
+            """)
+    void scanFiltersCompareColumnsWithLiteralsOfTheirType(String condition, String expectedFilter) {
+        assertThat(describeScanFilter("SELECT sale_id FROM sales WHERE " + condition))
+                .isEqualTo(expectedFilter);
+    }
+
+    @Test
+    void filtersAreDerivedFromJoinKeysAndDisjunctions() {
+        assertThat(
+                        describeScanFilter(
+                                "SELECT sale_id FROM store t JOIN sales s ON s.store_id = t.store_id WHERE t.store_id IN (1, 2)"))
+                .isEqualTo("in(store_id, 1, 2)");
+        assertThat(describeScanFilter(
+                        "SELECT sale_id FROM sales s, product p WHERE (s.product_id = p.product_id AND brand = 'a' AND quantity = 1)"
+                                + " OR (s.product_id = p.product_id AND brand = 'b' AND quantity = 2)"))
+                .isEqualTo("in(quantity, 1, 2)");
+    }
+}

@@ -1,0 +1,104 @@
+package dev.zaffre.sql;
+
+import static dev.zaffre.sql.Plans.describeShape;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class QueryPlannerTest {
+    private static final String JOIN = "SELECT sale_id FROM sales JOIN store USING (store_id)";
+
+    private final RetailCatalog catalog = new RetailCatalog();
+    private final QueryPlanner planner = new QueryPlanner(catalog, Configuration.DEFAULTS);
+
+    @Test
+    void cachedPlanIsReplacedWhenAKeyTurnsOutToBeUnique() {
+        catalog.knowsUniqueKeys = false;
+        QueryPlan first = planner.plan(JOIN);
+        assertThat(planner.plan(JOIN)).isSameAs(first);
+        assertThat(describeShape(first).getFirst()).contains("INNER");
+
+        catalog.knowsUniqueKeys = true;
+
+        assertThat(describeShape(planner.plan(JOIN)).getFirst()).contains("SEMI");
+    }
+
+    @Test
+    void cachedPlanIsDroppedWhenTheTablesChange() {
+        planner.plan(JOIN);
+
+        catalog.tables = catalog.tables.subList(0, 1);
+
+        assertThatThrownBy(() -> planner.plan(JOIN)).hasMessageContaining("Table 'store' not found");
+    }
+
+    @Test
+    void cacheEvictsTheLeastRecentlyUsedPlan() {
+        QueryPlanner small = new QueryPlanner(catalog, new Configuration(Map.of("planner.cache_size", "2")));
+        QueryPlan first = small.plan("SELECT 1");
+        QueryPlan second = small.plan("SELECT 2");
+        small.plan("SELECT 1");
+        small.plan("SELECT 3");
+
+        assertThat(small.plan("SELECT 1")).isSameAs(first);
+        assertThat(small.plan("SELECT 2")).isNotSameAs(second);
+    }
+
+    @Test
+    void planThatReadsTheClockIsNotCached() {
+        assertThat(planner.plan("SELECT current_date")).isNotSameAs(planner.plan("SELECT current_date"));
+    }
+
+    @Test
+    void concurrentPlanningGivesTheSequentialPlans() {
+        List<String> queries = WarmUpWorkload.generateQueries().limit(48).toList();
+        QueryPlanner concurrent = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
+        QueryPlanner sequential = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
+
+        assertThat(queries.parallelStream().map(concurrent::plan).toList())
+                .isEqualTo(queries.stream().map(sequential::plan).toList());
+    }
+
+    @Test
+    void tableThatCouldNotBeImportedIsReportedAsCorrupt() {
+        catalog.tables = List.of(new TableSchema("broken", "v1", List.of(), 0, null, "broken/0.parquet has no footer"));
+
+        assertThatThrownBy(() -> planner.plan("SELECT x FROM broken"))
+                .hasMessage("broken/0.parquet has no footer")
+                .isInstanceOfSatisfying(
+                        ZaffreException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT));
+    }
+
+    @Test
+    void metadataStatementsReturnConstantRows() {
+        assertThat(listRows("SHOW TABLES")).contains("customer_profile 20000000 customer_id", "store 1000 null");
+        assertThat(listRows("describe EVENTS;")).startsWith("UserId BIGINT").endsWith("tags UNSUPPORTED");
+        assertThat(listRows("EXPLAIN SELECT region FROM store WHERE store_id = 1"))
+                .containsExactly(
+                        "Fragment 0 SOURCE estimated_input_rows=1",
+                        "  Scan store[region] filter=(store_id = 1)",
+                        "  Gather",
+                        "Fragment 1 ROOT estimated_input_rows=1",
+                        "  RemoteSource fragments=[0]",
+                        "  Result [region VARCHAR]");
+    }
+
+    private List<String> listRows(String sql) {
+        return ((PlanNode.Values) planner.plan(sql).getRoot().root())
+                .rows().stream()
+                        .map(row -> row.stream().map(Literal::text).collect(Collectors.joining(" ")))
+                        .toList();
+    }
+}
