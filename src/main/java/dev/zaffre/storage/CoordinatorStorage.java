@@ -106,9 +106,16 @@ public final class CoordinatorStorage implements AutoCloseable {
         return new TableSnapshot(pins);
     }
 
-    /** Returns the sorted ids of the connected workers that report a copy of the file. It takes no lock. */
+    /**
+     * Returns the sorted ids of the connected workers that report a copy of the file, without those whose copy is
+     * surplus and may be deleted. It takes no lock.
+     */
     public List<String> getHolders(long fileId) {
-        return holdings.getHolders(fileId);
+        List<String> holders = holdings.getHolders(fileId);
+        Manifest.Entry entry = pins.getCurrent().findEntry(fileId);
+        return entry != null && holders.size() > entry.workerIds().size() && holders.containsAll(entry.workerIds())
+                ? entry.workerIds().stream().sorted().toList()
+                : holders;
     }
 
     @Override
@@ -134,7 +141,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         TableSet tables = pins.getCurrent();
         ReplicaPlan plan = getPlan(tables);
         String workerId = connection.getPeer().nodeId();
-        // A running query may read any holder, so a surplus copy is deleted only while there is none.
+        // A query that started before a copy became surplus may still read it.
         Set<Long> unneededFileIds = Stream.concat(report.heldFileIds().stream(), report.damagedFileIds().stream())
                 .filter(id ->
                         mayDelete && (!pins.isReferenced(id) || (plan.isSurplus(workerId, id) && !pins.hasPins())))

@@ -14,6 +14,7 @@ import dev.zaffre.storage.parquet.ChunkDecoder;
 import dev.zaffre.storage.parquet.ChunkLocation;
 import dev.zaffre.storage.parquet.ChunkLocation.ByteRange;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.storage.parquet.DecodedChunk;
 import dev.zaffre.storage.parquet.ParquetFile;
 import dev.zaffre.storage.parquet.ParquetLayout;
 import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
@@ -105,11 +106,11 @@ record SourceFile(Path path, DataFile file, ParquetFile parquet) {
                 new ChunkDecoder.Pages(slice(content, location.dictionaryPage()), slice(content, location.dataPages()));
         ChunkDecoder decoder =
                 ChunkDecoder.create(layout.columns().get(columnIndex), location, split.rowCount(), pages, null, memory);
-        Vector vector = null;
-        while (vector == null) {
-            vector = decoder.decodePiece();
+        DecodedChunk chunk = null;
+        while (chunk == null) {
+            chunk = decoder.decodePiece();
         }
-        return vector;
+        return chunk.vector();
     }
 
     private static MemorySegment slice(MemorySegment content, ByteRange range) {

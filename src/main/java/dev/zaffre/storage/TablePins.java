@@ -64,8 +64,8 @@ final class TablePins {
 
     /** Returns whether the file belongs to a current or a pinned table. */
     synchronized boolean isReferenced(long fileId) {
-        return current.findFileName(fileId) != null
-                || pinCounts.keySet().stream().anyMatch(tables -> tables.findFileName(fileId) != null);
+        return current.findEntry(fileId) != null
+                || pinCounts.keySet().stream().anyMatch(tables -> tables.findEntry(fileId) != null);
     }
 
     synchronized boolean hasPins() {

@@ -5,6 +5,7 @@ import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.replica.CatalogStore;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,11 +18,15 @@ final class TableSet {
     private final CatalogState state;
     private final Map<String, TableVersion> tablesByName;
     private final List<TableSchema> schemas;
+    private final Map<Long, Manifest.Entry> entriesByFileId = new HashMap<>();
 
     private TableSet(CatalogState state, Map<String, TableVersion> tablesByName) {
         this.state = state;
         this.tablesByName = tablesByName;
         schemas = listManifests().stream().map(Manifest::schema).toList();
+        listManifests()
+                .forEach(manifest -> manifest.entries()
+                        .forEach(entry -> entriesByFileId.put(entry.file().id(), entry)));
     }
 
     /** Returns the set of {@code next}, which shares the unchanged versions of this one. */
@@ -55,14 +60,7 @@ final class TableSet {
         return table != null && table.getManifest().schema().version().equals(version) ? table : null;
     }
 
-    @Nullable
-    String findFileName(long fileId) {
-        for (TableVersion table : tablesByName.values()) {
-            String name = table.findFileName(fileId);
-            if (name != null) {
-                return name;
-            }
-        }
-        return null;
+    Manifest.@Nullable Entry findEntry(long fileId) {
+        return entriesByFileId.get(fileId);
     }
 }

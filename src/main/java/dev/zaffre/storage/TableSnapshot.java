@@ -52,10 +52,12 @@ public final class TableSnapshot implements AutoCloseable {
     /** Returns the name, such as {@code sales/part-0.parquet}, of the file of one of this snapshot's splits. */
     public String getFileName(long fileId) {
         return pinnedSets.stream()
-                .map(tables -> tables.findFileName(fileId))
+                .map(tables -> tables.findEntry(fileId))
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElseThrow();
+                .orElseThrow()
+                .file()
+                .name();
     }
 
     @Override

@@ -5,24 +5,20 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.SplitPruner;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A manifest, indexed for the queries of a coordinator. Immutable. */
 final class TableVersion {
     private final Manifest manifest;
     private final SplitPruner pruner;
     private final List<Split> splits = new ArrayList<>();
-    private final Map<Long, String> fileNames = new HashMap<>();
 
     TableVersion(Manifest manifest) {
         this.manifest = manifest;
         pruner = new SplitPruner(manifest);
         long firstRow = 0;
         for (Manifest.Entry entry : manifest.entries()) {
-            fileNames.put(entry.file().id(), entry.file().name());
+
             for (int index = 0; index < entry.splitRowCounts().size(); index++) {
                 int rowCount = entry.splitRowCounts().get(index);
                 splits.add(new Split(splits.size(), entry.file().id(), index, rowCount, firstRow));
@@ -33,11 +29,6 @@ final class TableVersion {
 
     Manifest getManifest() {
         return manifest;
-    }
-
-    @Nullable
-    String findFileName(long fileId) {
-        return fileNames.get(fileId);
     }
 
     List<Split> listSplits(PlanNode.Scan scan) {

@@ -1,7 +1,6 @@
 package dev.zaffre.storage.parquet;
 
 import dev.zaffre.columnar.Dictionary;
-import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -25,9 +24,9 @@ public interface ChunkDecoder {
         return new PageDecoder(column, location, rowCount, pages, dictionary, memory);
     }
 
-    /** Decodes some thousand rows, and returns the vector once it is complete. */
+    /** Decodes some thousand rows, and returns the chunk once it is complete. */
     @Nullable
-    Vector decodePiece() throws IOException;
+    DecodedChunk decodePiece() throws IOException;
 
     /** The bytes of the two ranges of a {@link ChunkLocation}. */
     record Pages(MemorySegment dictionaryPage, MemorySegment dataPages) {}

@@ -41,6 +41,8 @@ final class PageDecoder implements ChunkDecoder {
     private Buffer values = Buffer.EMPTY;
     private @Nullable Buffer nulls;
     private int nextRow;
+    private long minimum = Long.MAX_VALUE;
+    private long maximum = Long.MIN_VALUE;
 
     private long nextPageOffset;
     /** Absent for a required column. */
@@ -71,7 +73,7 @@ final class PageDecoder implements ChunkDecoder {
     }
 
     @Override
-    public @Nullable Vector decodePiece() throws IOException {
+    public @Nullable DecodedChunk decodePiece() throws IOException {
         if (nextRow == 0) {
             start();
         }
@@ -83,6 +85,7 @@ final class PageDecoder implements ChunkDecoder {
         int valueCount = levels == null ? count : levels.readNext(validityBits, 0, count);
         if (valueCount > 0) {
             getPageReader().read(words, valueCount);
+            extendBounds(valueCount);
         }
         if (valueCount < count) {
             insertNulls(valueCount, count);
@@ -91,7 +94,23 @@ final class PageDecoder implements ChunkDecoder {
                 words, 0, values.asSegment(), JAVA_LONG_UNALIGNED, 8L * wordCount * nextRow, wordCount * count);
         nextRow += count;
         remainingPageRowCount -= count;
-        return nextRow == rowCount ? new Vector(column.type(), values, nulls, dictionary) : null;
+        if (nextRow < rowCount) {
+            return null;
+        }
+        Vector vector = new Vector(column.type(), values, nulls, dictionary);
+        boolean hasNullCode = dictionary != null && nulls != null;
+        return new DecodedChunk(vector, hasNullCode ? 0 : minimum, hasNullCode ? Math.max(0, maximum) : maximum);
+    }
+
+    private void extendBounds(int valueCount) {
+        long low = minimum;
+        long high = maximum;
+        for (int index = 0; index < valueCount; index++) {
+            low = Math.min(low, words[index]);
+            high = Math.max(high, words[index]);
+        }
+        minimum = low;
+        maximum = high;
     }
 
     private void start() throws IOException {
@@ -169,7 +188,7 @@ final class PageDecoder implements ChunkDecoder {
         if (pageReader == null) {
             Slice data = requireNonNull(pageValues);
             pageReader = requireNonNull(page).isDictionaryEncoded()
-                    ? WordReaders.createDictionaryReader(data, dictionaryEntries, wordCount)
+                    ? readers.createDictionaryReader(data, dictionaryEntries, wordCount)
                     : readers.createReader(page.getEncoding(), data);
         }
         return pageReader;

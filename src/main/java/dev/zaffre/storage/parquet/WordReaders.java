@@ -14,7 +14,6 @@ import io.trino.parquet.reader.decoders.ValueDecoder;
 import io.trino.parquet.reader.decoders.ValueDecoders;
 import io.trino.parquet.reader.flat.BinaryBuffer;
 import io.trino.spi.type.VarbinaryType;
-import java.util.function.IntFunction;
 import jdk.incubator.vector.VectorShape;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.Encoding;
@@ -32,6 +31,7 @@ final class WordReaders {
     private final ParquetColumn column;
     private final ByteArena stringBytes;
     private final ValueDecoders decoders;
+    private int[] intBuffer = {};
 
     /** The readers copy strings to {@code stringBytes}. */
     WordReaders(ParquetColumn column, ByteArena stringBytes) {
@@ -52,28 +52,31 @@ final class WordReaders {
         }
         ParquetEncoding encoding = ParquetEncoding.valueOf(pageEncoding.name());
         return switch (column.format()) {
-            case BOOLEAN -> new Reader<>(decoders.getBooleanDecoder(encoding), data, byte[]::new, WordReaders::widen);
+            case BOOLEAN ->
+                new Reader<>(
+                        decoders.getBooleanDecoder(encoding), data, (_, count) -> new byte[count], WordReaders::widen);
             case INT32, UNSIGNED_INT32, FLOAT ->
-                new Reader<>(decoders.getInt32Decoder(encoding), data, int[]::new, this::convertInts);
+                new Reader<>(
+                        decoders.getInt32Decoder(encoding), data, (_, count) -> getIntBuffer(count), this::convertInts);
             case INT64, UNSIGNED_INT64, TIMESTAMP_MILLIS, TIMESTAMP_NANOS ->
-                new Reader<>(decoders.getLongDecoder(encoding), data, long[]::new, this::convertLongs);
+                new Reader<>(decoders.getLongDecoder(encoding), data, (words, _) -> words, this::convertLongs);
             case TIMESTAMP_INT96, FLOAT16, BIG_ENDIAN_DECIMAL, BYTES ->
                 new Reader<>(
                         column.fixedLength() > 0
                                 ? decoders.getFixedWidthBinaryDecoder(encoding)
                                 : decoders.getBinaryDecoder(encoding),
                         data,
-                        BinaryBuffer::new,
+                        (_, count) -> new BinaryBuffer(count),
                         this::convertByteArrays);
         };
     }
 
     /** Returns a reader of indexes into {@code entries}, each of which has {@code wordCount} words. */
-    static WordReader createDictionaryReader(Slice data, long[] entries, int wordCount) {
+    WordReader createDictionaryReader(Slice data, long[] entries, int wordCount) {
         return new Reader<>(
                 new RleBitPackingHybridDecoder(data.getByte(0), VECTORIZED),
                 data.slice(1, data.length() - 1),
-                int[]::new,
+                (_, count) -> getIntBuffer(count),
                 (indexes, words, count) -> {
                     if (wordCount == 1) {
                         gatherWords(entries, indexes, words, count);
@@ -81,6 +84,13 @@ final class WordReaders {
                         gatherWordPairs(entries, indexes, words, count);
                     }
                 });
+    }
+
+    private int[] getIntBuffer(int count) {
+        if (intBuffer.length < count) {
+            intBuffer = new int[count];
+        }
+        return intBuffer;
     }
 
     private static void gatherWords(long[] entries, int[] indexes, long[] words, int count) {
@@ -127,10 +137,11 @@ final class WordReaders {
         }
     }
 
+    /** {@code values} and {@code words} are one array. */
     private void convertLongs(long[] values, long[] words, int count) {
         switch (column.format()) {
             case UNSIGNED_INT64 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = count - 1; index >= 0; index--) {
                     words[2 * index] = values[index];
                     words[2 * index + 1] = 0;
                 }
@@ -145,7 +156,7 @@ final class WordReaders {
                     words[index] = Math.floorDiv(values[index], 1_000);
                 }
             }
-            default -> System.arraycopy(values, 0, words, 0, count);
+            default -> {}
         }
     }
 
@@ -215,25 +226,30 @@ final class WordReaders {
         }
     }
 
+    /** Supplies the array that a decoder reads into, which may be the output itself. */
+    private interface BufferSource<T> {
+        T getBuffer(long[] words, int count);
+    }
+
     private interface Conversion<T> {
         void convert(T values, long[] words, int count);
     }
 
     private static final class Reader<T> implements WordReader {
         private final ValueDecoder<T> decoder;
-        private final IntFunction<T> allocator;
+        private final BufferSource<T> bufferSource;
         private final Conversion<T> conversion;
 
-        Reader(ValueDecoder<T> decoder, Slice data, IntFunction<T> allocator, Conversion<T> conversion) {
+        Reader(ValueDecoder<T> decoder, Slice data, BufferSource<T> bufferSource, Conversion<T> conversion) {
             this.decoder = decoder;
-            this.allocator = allocator;
+            this.bufferSource = bufferSource;
             this.conversion = conversion;
             decoder.init(new SimpleSliceInputStream(data));
         }
 
         @Override
         public void read(long[] words, int count) {
-            T values = allocator.apply(count);
+            T values = bufferSource.getBuffer(words, count);
             decoder.read(values, 0, count);
             conversion.convert(values, words, count);
         }

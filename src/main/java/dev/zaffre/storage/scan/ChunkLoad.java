@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Dictionary;
-import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.Partitions;
 import dev.zaffre.storage.parquet.ChunkDecoder;
 import dev.zaffre.storage.parquet.ChunkLocation;
+import dev.zaffre.storage.parquet.DecodedChunk;
 import dev.zaffre.storage.replica.LocalFile;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +98,8 @@ final class ChunkLoad {
         int rowCount = split.getLayout().rowCount();
         int columnIndex = file.getLayout().findColumn(column.name());
         if (columnIndex < 0) {
-            return () -> Partitions.createVector(file.getFile().name(), column, rowCount, dictionary, memory);
+            return () -> DecodedChunk.ofConstant(
+                    Partitions.createVector(file.getFile().name(), column, rowCount, dictionary, memory));
         }
         ChunkLocation location = split.getLayout().chunks().get(columnIndex);
         pageMemory = memory.createChild();
@@ -109,16 +110,16 @@ final class ChunkLoad {
 
     private void decodeStep() throws IOException {
         long deadline = System.nanoTime() + STEP_NANOS;
-        Vector vector;
+        DecodedChunk decoded;
         do {
-            vector = requireNonNull(decoder).decodePiece();
-        } while (vector == null && System.nanoTime() - deadline < 0);
-        if (vector != null) {
+            decoded = requireNonNull(decoder).decodePiece();
+        } while (decoded == null && System.nanoTime() - deadline < 0);
+        if (decoded != null) {
             decoder = null;
             if (pageMemory != null) {
                 pageMemory.close();
             }
-            chunk = new ColumnChunk(vector, split.getLayout().rowCount(), memory);
+            chunk = new ColumnChunk(decoded, split.getLayout().rowCount(), memory);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.storage.parquet.DecodedChunk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,22 +22,19 @@ final class ColumnChunk {
 
     private final int rowCount;
     private final @Nullable NarrowIntegers integers;
-    /** The exact bounds of the integers that are not NULL; the minimum is above the maximum if there are none. */
-    private long minimum = Long.MAX_VALUE;
+    private final long minimum;
+    private final long maximum;
 
-    private long maximum = Long.MIN_VALUE;
-
-    /** Takes over {@code vector}, whose buffers {@code memory} allocated. */
-    ColumnChunk(Vector vector, int rowCount, MemoryContext memory) {
-        this.vector = vector;
+    /** Takes over the vector of {@code decoded}, whose buffers {@code memory} allocated. */
+    ColumnChunk(DecodedChunk decoded, int rowCount, MemoryContext memory) {
+        this.vector = decoded.vector();
         this.rowCount = rowCount;
-        boolean isCoded = vector.dictionary() != null;
-        if (!isCoded && vector.getLayout() != Layout.LONG) {
+        minimum = decoded.minimum();
+        maximum = decoded.maximum();
+        if (vector.dictionary() == null && vector.getLayout() != Layout.LONG) {
             integers = null;
             return;
         }
-        // The code of a NULL row must stay readable, so it takes part in the bounds.
-        findBounds(vector.values(), isCoded ? null : vector.nulls());
         int width = minimum > maximum ? 0 : NarrowIntegers.getWidth(minimum, maximum);
         if (width == Long.BYTES) {
             integers = new NarrowIntegers(vector.values(), width, 0);
@@ -45,10 +43,6 @@ final class ColumnChunk {
             integers = NarrowIntegers.narrow(vector.values(), rowCount, minimum, width, offsets);
             memory.free(vector.values());
         }
-    }
-
-    int getRowCount() {
-        return rowCount;
     }
 
     @Nullable
@@ -106,25 +100,5 @@ final class ColumnChunk {
         if (nulls != null) {
             new NarrowIntegers(nulls, 1, 0).retainRange(0, 0, false, rowCount, mask.getWords());
         }
-    }
-
-    private void findBounds(Buffer values, @Nullable Buffer nulls) {
-        long low = Long.MAX_VALUE;
-        long high = Long.MIN_VALUE;
-        if (nulls == null) {
-            for (int row = 0; row < rowCount; row++) {
-                low = Math.min(low, values.getLong(row));
-                high = Math.max(high, values.getLong(row));
-            }
-        } else {
-            for (int row = 0; row < rowCount; row++) {
-                long nullMask = -nulls.getByte(row);
-                long value = values.getLong(row) & ~nullMask;
-                low = Math.min(low, value | (Long.MAX_VALUE & nullMask));
-                high = Math.max(high, value | (Long.MIN_VALUE & nullMask));
-            }
-        }
-        minimum = low;
-        maximum = high;
     }
 }
