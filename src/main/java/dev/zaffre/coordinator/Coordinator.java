@@ -16,7 +16,6 @@ import dev.zaffre.spool.Spool;
 import dev.zaffre.storage.CoordinatorStorage;
 import dev.zaffre.transport.HttpServer;
 import dev.zaffre.transport.Transport;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A node that admits, plans and schedules queries, spools their results and serves them to clients. */
@@ -33,7 +32,7 @@ public final class Coordinator implements Node {
     private final QueryRegistry registry;
     private final QueryApi api;
     private final HttpServer httpServer;
-    private final CompletableFuture<Void> warmUp;
+    private final PlannerWarmUp warmUp = new PlannerWarmUp();
     private final int minimumWorkerCount;
     private final long startNanos = System.nanoTime();
 
@@ -54,9 +53,8 @@ public final class Coordinator implements Node {
         lookups = new LookupCatalog(transport, configuration);
         DistributedEngine engine =
                 new DistributedEngine(transport, host, membership, storage, lookups, configuration, metrics);
-        warmUp = CompletableFuture.runAsync(engine::warmUp);
         spool = new Spool(options.directory().resolve("spool"), configuration, metrics);
-        registry = new QueryRegistry(engine, spool, configuration, metrics);
+        registry = new QueryRegistry(warmUp.stopOnFirstQuery(engine), spool, configuration, metrics);
         api = new QueryApi(registry, configuration);
         transport.start();
         httpServer = new HttpServer(options, metrics, this::isReady, threadCount, api);
@@ -74,6 +72,7 @@ public final class Coordinator implements Node {
 
     @Override
     public void close() {
+        warmUp.stop();
         httpServer.close();
         api.close();
         registry.close();
@@ -86,7 +85,7 @@ public final class Coordinator implements Node {
 
     private boolean isReady() {
         boolean isComplete = membership.listWorkers().size() >= minimumWorkerCount && lookups.isReady();
-        return warmUp.isDone()
+        return warmUp.isLoaded()
                 && storage.whenReady().isDone()
                 && (isComplete || System.nanoTime() - startNanos > STARTUP_GRACE_NANOS);
     }

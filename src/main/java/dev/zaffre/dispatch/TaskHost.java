@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 /** The threads, memory and streams with which a node runs tasks. */
 public final class TaskHost implements AutoCloseable {
     private static final int MIN_IO_THREAD_COUNT = 4;
-    private static final int IDLE_SECONDS_BEFORE_TRIM = 30;
+    private static final int IDLE_SECONDS_BEFORE_TRIM = 120;
 
     private final MemoryPool pool;
     private final TaskScheduler scheduler;

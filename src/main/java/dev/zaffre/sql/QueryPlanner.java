@@ -71,10 +71,12 @@ public final class QueryPlanner {
         return planQuery(tokens, generation, sql);
     }
 
-    /** Loads and compiles the planner's code by planning queries over synthetic tables. It takes a few seconds. */
-    public static void warmUp() {
-        QueryPlanner planner = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
-        WarmUpWorkload.generateQueries().forEach(planner::plan);
+    /**
+     * Plans one query of each common shape over synthetic tables. Round 0 loads the planner's classes, which takes
+     * seconds; later rounds give the JIT compiler something to compile.
+     */
+    public static void warmUp(int round) {
+        WarmUpWorkload.generateQueries(round).forEach(WarmUpWorkload.PLANNER::plan);
     }
 
     private QueryPlan planQuery(List<Token> tokens, Generation generation, @Nullable String cacheKey) {

@@ -1,19 +1,20 @@
 package dev.zaffre.sql;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Configuration;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Synthetic tables, and queries over them that exercise the common paths of the planner. */
 final class WarmUpWorkload implements Catalog {
-    private static final int QUERY_COUNT = 600;
+    static final QueryPlanner PLANNER = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
+
     private static final List<String> TEMPLATES = List.of(
             "SELECT d.label, count(*) AS n, sum(f.price - f.id * d.price) AS total FROM fact f JOIN dimension d ON f.reference = d.id"
                     + " WHERE f.day BETWEEN DATE '2020-01-01' AND DATE '2020-02-01' AND d.price > # GROUP BY d.label ORDER BY total DESC, 1",
@@ -32,9 +33,8 @@ final class WarmUpWorkload implements Catalog {
             createTable("dimension", 1_000_000, null),
             createTable("remote", 1_000_000, "id"));
 
-    static Stream<String> generateQueries() {
-        return IntStream.range(0, QUERY_COUNT)
-                .mapToObj(index -> TEMPLATES.get(index % TEMPLATES.size()).replace("#", Integer.toString(index)));
+    static Stream<String> generateQueries(int round) {
+        return TEMPLATES.stream().map(template -> template.replace("#", Integer.toString(round)));
     }
 
     private static TableSchema createTable(String name, long rowCount, @Nullable String lookupKey) {

@@ -17,7 +17,8 @@ final class MemoryAdmission {
     private static final double LARGE_ATTEMPT_SHARE = 0.35;
     private static final double SMALL_ATTEMPT_SHARE = 0.6;
     private static final double CROWDED_SHARE = 0.15;
-    private static final double MAX_USED_SHARE = 0.9;
+    /** Large attempts wait rather than push the running ones to disk. */
+    private static final double LARGE_ATTEMPT_MAX_USED_SHARE = 0.6;
 
     private final MemoryPool pool;
 
@@ -33,7 +34,7 @@ final class MemoryAdmission {
         long byteCount = taskCount * BYTES_PER_TASK;
         boolean fits =
                 reservedBytes + byteCount <= pool.getLimit() * (small ? SMALL_ATTEMPT_SHARE : LARGE_ATTEMPT_SHARE)
-                        && pool.getUsedBytes() <= pool.getLimit() * MAX_USED_SHARE;
+                        && pool.getUsedBytes() <= pool.getLimit() * (small ? 1 : LARGE_ATTEMPT_MAX_USED_SHARE);
         if (reservedBytes > 0 && !fits) {
             throw new ZaffreException(
                     ErrorCode.BUSY,

@@ -104,7 +104,7 @@ public final class Membership {
         long silentNanos = session.addSilence(tickNanos);
         if (silentNanos > leaseTimeout.toNanos()) {
             session.getConnection().close("no heartbeat for " + leaseTimeout.toMillis() + " ms");
-        } else if (silentNanos > suspicionTimeout.toNanos()) {
+        } else if (silentNanos > session.getSuspicionNanos(suspicionTimeout.toNanos())) {
             session.markSuspect();
         }
     }

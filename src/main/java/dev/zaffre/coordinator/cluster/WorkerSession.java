@@ -9,10 +9,15 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** One worker process, for as long as its connection to this coordinator lasts. */
 public final class WorkerSession {
+    private static final int DELAY_FACTOR = 3;
+    /** Applied at each heartbeat. */
+    private static final double DELAY_DECAY = 0.98;
+
     private final Connection connection;
     private final Join join;
     private final Set<Runnable> suspicionListeners = ConcurrentHashMap.newKeySet();
     private long silentNanos;
+    private long recentDelayNanos;
     private volatile long avoidedUntilNanos = System.nanoTime();
     private volatile boolean suspect;
     private volatile boolean crowded;
@@ -62,7 +67,14 @@ public final class WorkerSession {
         suspicionListeners.remove(listener);
     }
 
+    /** Returns the silence at which this worker is suspected, which grows while its heartbeats come late. */
+    long getSuspicionNanos(long minimumNanos) {
+        return Math.max(minimumNanos, DELAY_FACTOR * recentDelayNanos);
+    }
+
     void recordHeartbeat(boolean isCrowded) {
+        // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
+        recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));
         crowded = isCrowded;
         silentNanos = 0;
         suspect = false;

@@ -48,11 +48,6 @@ public final class DistributedEngine implements QueryEngine {
         planner = new QueryPlanner(catalog, configuration);
     }
 
-    /** Loads and compiles the planner, so that the first query does not wait for that. */
-    public void warmUp() {
-        planner.warmUp();
-    }
-
     @Override
     public PreparedQuery prepare(String sql) {
         long submittedNanos = System.nanoTime();

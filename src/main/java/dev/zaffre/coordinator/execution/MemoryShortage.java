@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** Refuses new queries while workers keep rejecting an admitted one of the same size class for lack of memory. */
 final class MemoryShortage {
-    private static final Duration MAX_WAIT = Duration.ofSeconds(3);
+    private static final Duration MAX_WAIT = Duration.ofSeconds(10);
     /** It is longer than the backoff between two rejections of one query. */
     private static final Duration REFUSAL_TIME = Duration.ofMillis(400);
 
