@@ -62,7 +62,7 @@ class QueryPlannerTest {
 
     @Test
     void concurrentPlanningGivesTheSequentialPlans() {
-        List<String> queries = WarmUpWorkload.generateQueries().limit(48).toList();
+        List<String> queries = WarmUpWorkload.generateQueries(1).limit(48).toList();
         QueryPlanner concurrent = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
         QueryPlanner sequential = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
 
