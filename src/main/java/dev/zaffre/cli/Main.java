@@ -30,6 +30,7 @@ import picocli.CommandLine.TypeConversionException;
             SqlCommand.class,
             BenchCommand.class,
             ClusterCommand.class,
+            TableCommand.class,
             NodeCommand.CoordinatorCommand.class,
             NodeCommand.WorkerCommand.class,
             NodeCommand.SimulatorCommand.class,

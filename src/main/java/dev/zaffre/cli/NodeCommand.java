@@ -46,12 +46,8 @@ abstract class NodeCommand implements Callable<Integer> {
     @Option(names = "--rpc-port", paramLabel = "P", description = "Connections from other nodes.")
     int rpcPort = 8480;
 
-    @Option(
-            names = "--secret-file",
-            paramLabel = "FILE",
-            description = "The cluster's secret. Default: $ZAFFRE_SECRET.")
-    @Nullable
-    Path secretFile;
+    @Mixin
+    SecretOption secret;
 
     @Option(
             names = "--coordinators",
@@ -76,7 +72,7 @@ abstract class NodeCommand implements Callable<Integer> {
                 resolveAdvertisedHost(),
                 rpcPort,
                 httpPort,
-                readSecret(),
+                secret.readSecret(),
                 coordinators,
                 settings.parseConfiguration());
         Files.createDirectories(directory);
@@ -94,15 +90,6 @@ abstract class NodeCommand implements Callable<Integer> {
         return InetAddress.getByName(bindHost).isAnyLocalAddress()
                 ? InetAddress.getLocalHost().getHostName()
                 : bindHost;
-    }
-
-    private @Nullable String readSecret() throws IOException {
-        String secret = secretFile == null ? System.getenv("ZAFFRE_SECRET") : Files.readString(secretFile);
-        if (secret != null && secret.isBlank()) {
-            throw Arguments.createError(
-                    "The secret in " + (secretFile == null ? "ZAFFRE_SECRET" : secretFile) + " is empty");
-        }
-        return secret == null ? null : secret.strip();
     }
 
     @Command(name = "coordinator", description = "Run a coordinator in the foreground.")

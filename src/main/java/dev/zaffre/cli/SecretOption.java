@@ -1,0 +1,26 @@
+package dev.zaffre.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The secret that internal connections prove. */
+final class SecretOption {
+    @Option(
+            names = "--secret-file",
+            paramLabel = "FILE",
+            description = "The cluster's secret. Default: $ZAFFRE_SECRET.")
+    @Nullable
+    Path file;
+
+    @Nullable
+    String readSecret() throws IOException {
+        String secret = file == null ? System.getenv("ZAFFRE_SECRET") : Files.readString(file);
+        if (secret != null && secret.isBlank()) {
+            throw Arguments.createError("The secret in " + (file == null ? "ZAFFRE_SECRET" : file) + " is empty");
+        }
+        return secret == null ? null : secret.strip();
+    }
+}
