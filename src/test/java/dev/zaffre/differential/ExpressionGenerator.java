@@ -156,7 +156,10 @@ final class ExpressionGenerator {
         boolean fits = result.digitCount() <= MAX_INTEGER_DIGITS
                 && result.scale() <= MAX_SCALE
                 && result.digitCount() + result.scale() <= MAX_TOTAL_DIGITS;
-        return fits ? result : left.withSql(choices.pick("abs(%s)", "(- %s)").formatted(left));
+        if (!fits) {
+            return left.withSql(choices.pick("abs(%s)", "(- %s)").formatted(left));
+        }
+        return domain == Domain.DECIMAL && operator.equals("*") ? result.withPortableType() : result;
     }
 
     private Term generateInteger(int depth) {
@@ -201,7 +204,7 @@ final class ExpressionGenerator {
             case 0 -> "round(%s, %d)".formatted(operand, scale);
             case 1 -> "%s(%s)".formatted(choices.pick("floor", "ceil", "round", "trunc"), operand);
             case 2 -> "(%s %s %s)".formatted(wide, choices.pick("+", "-"), operand);
-            default -> "CAST(%s AS DECIMAL(%s,%d))".formatted(operand, choices.pick("18", "19", "30"), scale);
+            default -> "CAST(%s AS DECIMAL(%s,%d))".formatted(operand, choices.pick("18", "19", "24"), scale);
         };
         return sql.startsWith("(")
                 ? new Term(sql, Domain.DECIMAL, Term.EXTREME, MAX_SCALE)

@@ -102,15 +102,15 @@ final class QueryGenerator {
             return generateAggregation(from, clauses);
         }
         ExpressionGenerator generator = createGenerator(from.columns());
-        List<Term> outputs = choices.repeat(
+        List<Term> outputs = new ArrayList<>(choices.repeat(
                 1,
                 5,
                 () -> depth > 0 && choices.hasChance(6)
                         ? generateSubquery(from.columns())
-                        : generator.generateAny(choices.nextInt(4)));
+                        : generator.generateAny(choices.nextInt(4))));
         boolean isDistinct = choices.hasChance(15);
         List<String> roundedOutputs =
-                !isDistinct && choices.hasChance(15) ? List.of(generateQuotient(generator)) : List.of();
+                !isDistinct && choices.hasChance(15) ? List.of(generateQuotient(generator, outputs)) : List.of();
         return new Select(isDistinct, outputs, roundedOutputs, clauses, from.columns(), from.rowCount());
     }
 
@@ -179,11 +179,9 @@ final class QueryGenerator {
             default -> false;
         };
         if (isSummable && choices.hasChance(65)) {
-            return new Term(
-                    "sum(%s%s)".formatted(distinct, argument),
-                    argument.domain(),
-                    argument.digitCount() + AGGREGATE_DIGITS,
-                    argument.scale());
+            String sum = "sum(%s%s)".formatted(distinct, argument);
+            return new Term(sum, argument.domain(), argument.digitCount() + AGGREGATE_DIGITS, argument.scale())
+                    .withPortableType();
         }
         return choices.hasChance(50)
                 ? argument.withSql("%s(%s%s)".formatted(choices.pick("min", "max"), distinct, argument))
@@ -194,12 +192,13 @@ final class QueryGenerator {
                         0);
     }
 
-    private String generateQuotient(ExpressionGenerator generator) {
+    /** Adds the operands to {@code outputs}, so that rows that tie in ORDER BY have the same quotient. */
+    private String generateQuotient(ExpressionGenerator generator, List<Term> outputs) {
         Domain domain = choices.pick(List.of(Domain.DECIMAL, Domain.DOUBLE));
-        return "%s / NULLIF(%s, 0)"
-                .formatted(
-                        generator.generateOrdinary(domain, 1),
-                        generator.generateOrdinary(choices.pick(List.of(domain, Domain.INTEGER)), 0));
+        Term dividend = generator.generateOrdinary(domain, 1);
+        Term divisor = generator.generateOrdinary(choices.pick(List.of(domain, Domain.INTEGER)), 0);
+        outputs.addAll(List.of(dividend, divisor));
+        return "%s / NULLIF(%s, 0)".formatted(dividend, divisor);
     }
 
     private String generateSubqueryCondition(List<Term> outerColumns) {

@@ -27,6 +27,20 @@ record Term(String sql, Domain domain, int digitCount, int scale) {
         return new Term(newSql, domain, digitCount, scale);
     }
 
+    /**
+     * Returns this number, cast to a type that both engines treat alike in further operations. The types of sums differ,
+     * and DuckDB drops decimal places when it unifies a DECIMAL of 38 digits with one of a larger scale.
+     */
+    Term withPortableType() {
+        if (domain == Domain.DOUBLE) {
+            return this;
+        } else if (isExtreme()) {
+            return new Term("CAST(" + sql + " AS DECIMAL(38,6))", Domain.DECIMAL, EXTREME, 6);
+        }
+        return withSql(
+                "CAST(%s AS %s)".formatted(sql, domain == Domain.INTEGER ? "BIGINT" : "DECIMAL(24," + scale + ")"));
+    }
+
     /** Returns a term that has the value of this term or of {@code other}. */
     Term unify(Term other, String newSql) {
         return new Term(newSql, domain, Math.max(digitCount, other.digitCount), Math.max(scale, other.scale));
