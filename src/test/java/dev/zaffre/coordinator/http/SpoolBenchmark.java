@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
@@ -73,8 +74,15 @@ public final class SpoolBenchmark {
                 ExportRows.TYPES.stream().map(type -> new Column("c", type)).toList());
         PageEncoder json = new JsonPageEncoder(new Page(0, 0, true, true), "", "");
         System.out.printf("frame: %.1f bytes/row%n", (double) frames.getFirst().size() / ExportRows.BATCH_ROW_COUNT);
-        measureFrames("encode", index -> encoder.encode(batches.get(index), target));
-        measureFrames("verify", index -> BatchDecoder.verifyChecksum(frames.get(index)));
+        // An operator's output is still in the cache when it is encoded.
+        Batch batch = batches.getFirst();
+        Batch numbers = new Batch(
+                batch.rowCount(),
+                batch.columns().stream()
+                        .filter(column -> column.getLayout() == Layout.LONG)
+                        .toList());
+        measureFrames("encode", _ -> encoder.encode(batch, target));
+        measureFrames("encode " + numbers.columns().size() + " integer columns", _ -> encoder.encode(numbers, target));
         measureFrames("decode", index -> decoder.decode(frames.get(index)));
         measureFrames(
                 "decode to Arrow", index -> arrow.encodeBatch(decoder.decode(frames.get(index)), target.address()));
