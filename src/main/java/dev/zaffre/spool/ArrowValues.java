@@ -1,4 +1,4 @@
-package dev.zaffre.coordinator.http;
+package dev.zaffre.spool;
 
 import dev.zaffre.columnar.Packing;
 import dev.zaffre.memory.NativeMemory;

@@ -1,9 +1,9 @@
-package dev.zaffre.coordinator.http;
+package dev.zaffre.spool;
 
 import dev.zaffre.columnar.Batch;
 
 /** Writes the body of one page: a header, any number of batches with flat strings, and a trailer. */
-interface PageEncoder {
+public interface PageEncoder {
     String getContentType();
 
     byte[] encodeHeader();
