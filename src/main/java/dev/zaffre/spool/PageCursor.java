@@ -10,7 +10,6 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the rows of a page, a batch at a time. Reading may block on the disk. One thread at a time uses it. */
 public final class PageCursor implements AutoCloseable {
@@ -25,7 +24,6 @@ public final class PageCursor implements AutoCloseable {
     private final MemoryContext memory;
     private final BatchDecoder decoder;
     private final BatchBuilder combinedRows;
-    private final @Nullable ArrowFrames arrowFrames;
     private final long endRow;
     private final int maxBatchRowCount;
 
@@ -34,13 +32,11 @@ public final class PageCursor implements AutoCloseable {
     /** The frames of the current block that follow the open one. */
     private Buffer unreadFrames = Buffer.EMPTY;
 
-    private Buffer frame = Buffer.EMPTY;
     private long frameFirstRow;
     private long frameEndRow;
     private Batch decodedRows = new Batch(0, List.of());
 
-    PageCursor(SpooledResult result, List<Type> types, Page page, boolean storesArrow, MemoryContext memory) {
-        arrowFrames = storesArrow ? new ArrowFrames(types, memory) : null;
+    PageCursor(SpooledResult result, List<Type> types, Page page, MemoryContext memory) {
         this.result = result;
         this.memory = memory;
         decoder = new BatchDecoder(types, memory);
@@ -73,21 +69,6 @@ public final class PageCursor implements AutoCloseable {
         }
     }
 
-    /** Returns the next rows as a stored Arrow message, if the page covers one whole. */
-    public @Nullable Buffer readArrowMessage() {
-        if (arrowFrames == null || decodedRows.rowCount() > 0) {
-            return null;
-        }
-        while (nextRow >= frameEndRow) {
-            openNextFrame();
-        }
-        if (nextRow != frameFirstRow || frameEndRow > endRow) {
-            return null;
-        }
-        nextRow = frameEndRow;
-        return ArrowFrames.getMessage(frame);
-    }
-
     /** Returns a context in the spool's pool for output buffers, which may outlive the cursor. The caller closes it. */
     public MemoryContext createOutputMemory() {
         return memory.getPool().createContext();
@@ -115,10 +96,7 @@ public final class PageCursor implements AutoCloseable {
                 openNextFrame();
             }
             int rowCount = (int) Math.min(maxBatchRowCount, Math.min(frameEndRow, endRow) - nextRow);
-            int firstRow = (int) (nextRow - frameFirstRow);
-            decodedRows = arrowFrames == null
-                    ? decoder.decodeRange(firstRow, rowCount)
-                    : arrowFrames.decodeRange(frame, firstRow, rowCount);
+            decodedRows = decoder.decodeRange((int) (nextRow - frameFirstRow), rowCount);
         }
         Batch batch = decodedRows;
         // A dictionary entry that many rows repeat makes decoded rows far larger than their frame.
@@ -137,8 +115,7 @@ public final class PageCursor implements AutoCloseable {
         BatchDecoder.verifyChecksum(unreadFrames);
         frameFirstRow = frameEndRow;
         frameEndRow += BatchDecoder.getRowCount(unreadFrames);
-        frame = unreadFrames;
-        if (frameEndRow > nextRow && arrowFrames == null) {
+        if (frameEndRow > nextRow) {
             decoder.open(unreadFrames);
         }
         int frameSize = BatchDecoder.getFrameSize(unreadFrames);

@@ -19,7 +19,6 @@ public final class Spool implements AutoCloseable {
     private static final long POOL_HEADROOM = 256 << 20;
 
     final SpoolLock lock = new SpoolLock(this::distributeSpace);
-    final boolean storesArrow;
     final MemoryPool pool;
     final SegmentStore store;
     final SegmentManager manager;
@@ -38,7 +37,6 @@ public final class Spool implements AutoCloseable {
         long memoryLimit = configuration.get(SpoolSettings.MEMORY_LIMIT);
         long diskLimit = configuration.get(SpoolSettings.DISK_LIMIT).orElseGet(() -> store.getFreeBytes() / 2);
         this.store = store;
-        storesArrow = configuration.get(SpoolSettings.FORMAT) == SpoolSettings.Format.ARROW;
         pool = new MemoryPool(SpoolSettings.MEMORY_LIMIT.key() + " with its headroom", memoryLimit + POOL_HEADROOM);
         budget = new SpoolBudget(memoryLimit, diskLimit);
         ioExecutor = new ScheduledThreadPoolExecutor(

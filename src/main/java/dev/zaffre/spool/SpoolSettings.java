@@ -22,17 +22,7 @@ public final class SpoolSettings {
             "spool.page_timeout",
             "How long a page may wait for space that other queries hold before it is PAGE_TOO_LARGE.",
             "10s");
-    public static final Setting<Format> FORMAT = Setting.ofEnum(
-            "spool.format",
-            "ARROW stores ready-to-send messages, which take more space and less CPU to fetch: journal/spool.md.",
-            Format.ENCODED);
-    public static final List<Setting<?>> ALL = List.of(FORMAT, MEMORY_LIMIT, DISK_LIMIT, PAGE_TIMEOUT);
-
-    /** What segments hold. */
-    public enum Format {
-        ENCODED,
-        ARROW
-    }
+    public static final List<Setting<?>> ALL = List.of(MEMORY_LIMIT, DISK_LIMIT, PAGE_TIMEOUT);
 
     private SpoolSettings() {}
 }

@@ -5,7 +5,6 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
-import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.ResultState.Fetch;
 import dev.zaffre.spool.Segment.Block;
 import java.io.IOException;
@@ -33,16 +32,6 @@ public final class SpooledResult implements ResultWriter {
 
     @Override
     public void append(Buffer frame) {
-        if (spool.storesArrow) {
-            try (MemoryContext memory = spool.pool.createContext()) {
-                ArrowFrameWriter.convertFrame(frame, types, memory, this::appendFrame);
-            }
-        } else {
-            appendFrame(frame);
-        }
-    }
-
-    private void appendFrame(Buffer frame) {
         int frameSize = BatchDecoder.getFrameSize(frame);
         int rowCount = BatchDecoder.getRowCount(frame);
         Segment segment =
@@ -118,7 +107,7 @@ public final class SpooledResult implements ResultWriter {
 
     /** Returns a cursor over {@code page}, which the caller closes. */
     public PageCursor openCursor(Page page) {
-        return new PageCursor(this, types, page, spool.storesArrow, spool.pool.createContext());
+        return new PageCursor(this, types, page, spool.pool.createContext());
     }
 
     public List<Type> getTypes() {

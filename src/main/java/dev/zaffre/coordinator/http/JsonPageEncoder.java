@@ -8,7 +8,6 @@ import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.spool.Page;
-import dev.zaffre.spool.PageEncoder;
 import java.util.Base64;
 
 /** Writes a page as {@code {"rows": [[...]], "next_offset", "end_of_results"}}. */

@@ -4,9 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
-import dev.zaffre.spool.ArrowPageEncoder;
 import dev.zaffre.spool.PageCursor;
-import dev.zaffre.spool.PageEncoder;
 import dev.zaffre.transport.Payloads;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -69,13 +67,6 @@ final class PageBody implements AutoCloseable {
     /** Appends as many rows as are certain to fit, and at least one. */
     private void appendRows(MemoryContext memory) {
         if (unencodedRows.rowCount() == 0) {
-            Buffer message = encoder instanceof ArrowPageEncoder ? cursor.readArrowMessage() : null;
-            if (message != null) {
-                chunk = memory.grow(chunk, chunkSize + message.size());
-                message.copyTo(0, chunk, chunkSize, message.size());
-                chunkSize += message.size();
-                return;
-            }
             unencodedRows = cursor.readBatch();
         }
         Batch batch = unencodedRows;

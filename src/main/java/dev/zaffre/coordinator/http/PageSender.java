@@ -2,7 +2,6 @@ package dev.zaffre.coordinator.http;
 
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
-import dev.zaffre.spool.PageEncoder;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpResponse;
 import java.util.concurrent.Executor;

@@ -3,7 +3,6 @@ package dev.zaffre.coordinator.http;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
-import dev.zaffre.spool.PageEncoder;
 import dev.zaffre.transport.HttpResponses;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

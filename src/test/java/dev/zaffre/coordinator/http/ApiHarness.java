@@ -11,7 +11,6 @@ import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryRegistry;
-import dev.zaffre.spool.ArrowPageEncoder;
 import dev.zaffre.spool.NumberedRows;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpoolUsage;

@@ -44,7 +44,7 @@ class PageFormatTest {
 
     @BeforeEach
     void startServer(@TempDir Path directory) {
-        api = new ApiHarness(directory, "spool.format=arrow");
+        api = new ApiHarness(directory);
     }
 
     @AfterEach

@@ -1,4 +1,4 @@
-package dev.zaffre.spool;
+package dev.zaffre.coordinator.http;
 
 import dev.zaffre.columnar.Packing;
 import dev.zaffre.memory.NativeMemory;

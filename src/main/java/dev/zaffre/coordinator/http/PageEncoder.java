@@ -1,9 +1,9 @@
-package dev.zaffre.spool;
+package dev.zaffre.coordinator.http;
 
 import dev.zaffre.columnar.Batch;
 
 /** Writes the body of one page: a header, any number of batches with flat strings, and a trailer. */
-public interface PageEncoder {
+interface PageEncoder {
     String getContentType();
 
     byte[] encodeHeader();

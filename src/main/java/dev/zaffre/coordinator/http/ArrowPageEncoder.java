@@ -1,4 +1,4 @@
-package dev.zaffre.spool;
+package dev.zaffre.coordinator.http;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.zaffre.columnar.Batch;
@@ -33,8 +33,8 @@ import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Writes a page as an Arrow IPC stream. Arrow's library builds the metadata; the bodies are written in place. */
-public final class ArrowPageEncoder implements PageEncoder {
-    public static final String CONTENT_TYPE = "application/vnd.apache.arrow.stream";
+final class ArrowPageEncoder implements PageEncoder {
+    static final String CONTENT_TYPE = "application/vnd.apache.arrow.stream";
 
     private static final byte[] END_OF_STREAM = {-1, -1, -1, -1, 0, 0, 0, 0};
     /** The continuation marker and the metadata size. */
@@ -53,7 +53,7 @@ public final class ArrowPageEncoder implements PageEncoder {
     private final List<ArrowBuffer> buffers = new ArrayList<>();
     private long bodyAddress;
 
-    public ArrowPageEncoder(List<Column> columns) {
+    ArrowPageEncoder(List<Column> columns) {
         this.columns = columns;
         metadataSize = MAX_FIXED_METADATA_SIZE + MAX_COLUMN_METADATA_SIZE * columns.size();
         metadataBuilder = new FlatBufferBuilder(metadataSize);
