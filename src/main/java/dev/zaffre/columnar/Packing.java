@@ -96,7 +96,10 @@ public final class Packing {
     private static long findMinimum(long values, int count) {
         long minimum = Long.MAX_VALUE;
         for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, NativeMemory.getLong(values + 8L * index));
+            long value = NativeMemory.getLong(values + 8L * index);
+            if (value < minimum) {
+                minimum = value;
+            }
         }
         return minimum;
     }

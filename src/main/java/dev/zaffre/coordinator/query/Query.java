@@ -183,9 +183,9 @@ public final class Query {
     }
 
     private void releaseResources(ZaffreException failure) {
-        failureListeners.forEach(Runnable::run);
         execution.cancel();
         recordEnd(failure);
+        failureListeners.forEach(Runnable::run);
     }
 
     /** Logs the end of the execution once. The log omits most of the id, which is the only key to the rows. */

@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.query;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
@@ -12,9 +11,11 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /** Plans and admits queries, finds them by id, and ends them on request or by timeout. Thread-safe. */
 public final class QueryRegistry implements AutoCloseable {
@@ -35,9 +35,6 @@ public final class QueryRegistry implements AutoCloseable {
     private static final long TIMEOUT_CHECK_MILLIS = 100;
     /** A frame typically has half the bytes of its rows. */
     private static final double ENCODED_SIZE_RATIO = 0.5;
-
-    /** What remains of a query after deletion or expiry. */
-    private record ClosedQuery(QueryStatus status, ErrorCode code, String message) {}
 
     private final QueryEngine engine;
     private final Spool spool;
@@ -50,8 +47,10 @@ public final class QueryRegistry implements AutoCloseable {
     private final LongAdder refusedCount;
     private final Map<String, Query> openQueries = new ConcurrentHashMap<>();
 
-    @GuardedBy("this")
-    private final SequencedMap<String, ClosedQuery> closedQueries = new LinkedHashMap<>();
+    /** Each holds the latest entries, so that frequent deletions do not displace the expired queries. */
+    private final Map<String, QueryStatus> deletedStatusesById = createBoundedMap();
+
+    private final Set<String> expiredIds = Collections.newSetFromMap(createBoundedMap());
 
     @SuppressWarnings("FutureReturnValueIgnored") // The check runs until the timer shuts down.
     public QueryRegistry(QueryEngine engine, Spool spool, Configuration configuration, Metrics metrics) {
@@ -96,42 +95,51 @@ public final class QueryRegistry implements AutoCloseable {
 
     /** Returns an open query and restarts its idle timeout, or throws CANCELLED, QUERY_EXPIRED or QUERY_NOT_FOUND. */
     public Query getQuery(String queryId) {
-        Query query = findOpenQuery(queryId);
-        if (query == null) {
-            ClosedQuery closed = getClosedQuery(queryId);
-            throw new ZaffreException(closed.code(), closed.message());
+        Query query = openQueries.get(queryId);
+        if (expiredIds.contains(queryId)) {
+            throw createExpiryError();
         }
+        if (query == null) {
+            throw deletedStatusesById.containsKey(queryId)
+                    ? createCancellationError()
+                    : new ZaffreException(
+                            ErrorCode.QUERY_NOT_FOUND, "This coordinator has no query with id " + queryId);
+        }
+        query.recordActivity();
         return query;
     }
 
     /** Returns the status of an open or recently deleted query. */
     public QueryStatus getStatus(String queryId) {
-        Query query = findOpenQuery(queryId);
-        if (query != null) {
-            return query.getStatus();
+        try {
+            return getQuery(queryId).getStatus();
+        } catch (ZaffreException e) {
+            return Optional.ofNullable(deletedStatusesById.get(queryId)).orElseThrow(() -> e);
         }
-        ClosedQuery closed = getClosedQuery(queryId);
-        if (closed.code() == ErrorCode.QUERY_EXPIRED) {
-            throw new ZaffreException(closed.code(), closed.message());
-        }
-        return closed.status();
     }
 
     /** Cancels a query and frees its spool space. It is idempotent, and throws QUERY_NOT_FOUND for an unknown id. */
     public void deleteQuery(String queryId) {
-        Query query = openQueries.get(queryId);
-        if (query == null) {
-            getClosedQuery(queryId);
-        } else {
-            closeQuery(query, ErrorCode.CANCELLED, "The query was cancelled by its client");
+        Query query;
+        try {
+            query = getQuery(queryId);
+        } catch (ZaffreException e) {
+            if (e.getCode() == ErrorCode.QUERY_NOT_FOUND) {
+                throw e;
+            }
+            return;
         }
+        query.abortQuery(createCancellationError());
+        deletedStatusesById.put(queryId, query.getStatus());
+        openQueries.remove(queryId);
     }
 
     @Override
     public void close() {
         timer.close();
         planningExecutor.close();
-        openQueries.values().forEach(query -> closeQuery(query, ErrorCode.CANCELLED, "The coordinator is stopping"));
+        ZaffreException cause = new ZaffreException(ErrorCode.CANCELLED, "The coordinator is stopping");
+        openQueries.values().forEach(query -> query.abortQuery(cause));
     }
 
     private void processSubmission(Submission submission, CompletableFuture<Query> future) {
@@ -179,41 +187,32 @@ public final class QueryRegistry implements AutoCloseable {
         future.completeExceptionally(cause);
     }
 
-    private @Nullable Query findOpenQuery(String queryId) {
-        Query query = openQueries.get(queryId);
-        if (query != null) {
-            query.recordActivity();
-        }
-        return query;
-    }
-
-    private synchronized ClosedQuery getClosedQuery(String queryId) {
-        ClosedQuery closed = closedQueries.get(queryId);
-        if (closed == null) {
-            throw new ZaffreException(ErrorCode.QUERY_NOT_FOUND, "This coordinator has no query with id " + queryId);
-        }
-        return closed;
-    }
-
-    private void closeQuery(Query query, ErrorCode code, String message) {
-        query.abortQuery(new ZaffreException(code, message));
-        ClosedQuery closed = new ClosedQuery(query.getStatus(), code, message);
-        synchronized (this) {
-            closedQueries.putIfAbsent(query.getId(), closed);
-            if (closedQueries.size() > MAX_CLOSED_QUERY_COUNT) {
-                closedQueries.pollFirstEntry();
-            }
-        }
-        openQueries.remove(query.getId());
-    }
-
     private void enforceTimeouts() {
         for (Query query : openQueries.values()) {
             query.enforceTimeout(timeout);
             if (query.isIdleFor(idleTimeout)) {
-                String message = "The query expired after query.idle_timeout=" + idleTimeout.toMillis() + "ms";
-                closeQuery(query, ErrorCode.QUERY_EXPIRED, message);
+                expiredIds.add(query.getId());
+                openQueries.remove(query.getId());
+                query.abortQuery(createExpiryError());
             }
         }
+    }
+
+    private ZaffreException createExpiryError() {
+        return new ZaffreException(
+                ErrorCode.QUERY_EXPIRED, "The query expired after query.idle_timeout=" + idleTimeout.toMillis() + "ms");
+    }
+
+    private static ZaffreException createCancellationError() {
+        return new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled by its client");
+    }
+
+    private static <V> Map<String, V> createBoundedMap() {
+        return Collections.synchronizedMap(new LinkedHashMap<>() {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<String, V> eldest) {
+                return size() > MAX_CLOSED_QUERY_COUNT;
+            }
+        });
     }
 }
