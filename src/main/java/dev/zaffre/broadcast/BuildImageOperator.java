@@ -170,7 +170,7 @@ final class BuildImageOperator implements Operator {
     }
 
     private long estimateSize() {
-        return table.getSize() + (long) INDEX_BYTES_PER_ROW * table.getRowCount();
+        return table.getRawSize() + (long) INDEX_BYTES_PER_ROW * table.getRowCount();
     }
 
     private void checkSize(String settingName, long limit) {

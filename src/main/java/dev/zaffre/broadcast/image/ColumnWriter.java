@@ -20,8 +20,8 @@ public final class ColumnWriter implements SectionWriter {
 
     @Override
     public long getMaxSize() {
-        long stagedSize = table.getColumnSize(columnIndex);
-        long valuesSize = layout == Layout.STRING ? StringColumnWriter.getMaxSize(stagedSize) : stagedSize;
+        long rawSize = table.getRawSize(columnIndex);
+        long valuesSize = layout == Layout.STRING ? StringColumnWriter.getMaxSize(rawSize) : rawSize;
         return valuesSize + Bitmaps.getSize(table.getRowCount()) + SectionCursor.MAX_OVERHEAD;
     }
 

@@ -1,8 +1,9 @@
 package dev.zaffre.broadcast.image;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchDecoder;
+import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Layout;
-import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
@@ -15,13 +16,12 @@ import java.util.List;
 
 /**
  * The input of a build. It takes batches in any interleaving of their sources and replays them in source order, so that
- * an image does not depend on the timing of its build. Each column has its own file. After {@link #seal}, several
- * threads may replay it at once.
+ * an image does not depend on the timing of its build. Each column has its own file of frames. After {@link #seal},
+ * several threads may replay it at once.
  */
 public final class StagedTable implements AutoCloseable {
-    /** One appended batch. A column's block has the null flags, if any, then the values or the lengths and bytes. */
-    @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
-    private record Block(int sourceId, int rowCount, long[] offsets, boolean[] hasNulls) {}
+    /** One appended batch, with the offset of its frame in each column's file. */
+    private record Block(int sourceId, int rowCount, List<Long> offsets) {}
 
     @FunctionalInterface
     interface BatchVisitor {
@@ -29,79 +29,99 @@ public final class StagedTable implements AutoCloseable {
         boolean visitBatch(Batch batch, int firstRow);
     }
 
-    private final List<Type> types;
+    private static final class StagedColumn {
+        final Type type;
+        final StagingFile file;
+        Buffer frames = Buffer.EMPTY;
+        long rawSize;
+        boolean mayHaveNulls;
+
+        StagedColumn(Type type, StagingFile file) {
+            this.type = type;
+            this.file = file;
+        }
+    }
+
     private final MemoryContext memory;
-    private final List<StagingFile> files = new ArrayList<>();
-    private final List<Buffer> contents = new ArrayList<>();
+    private final BatchEncoder encoder;
+    private final List<StagedColumn> columns = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private int rowCount;
     private int maxBatchSize;
 
     public StagedTable(List<Type> types, MemoryContext memory, Path directory) {
-        this.types = types;
         this.memory = memory;
-        types.forEach(_ -> files.add(new StagingFile(memory, directory)));
+        encoder = new BatchEncoder(memory);
+        types.forEach(type -> columns.add(new StagedColumn(type, new StagingFile(memory, directory))));
     }
 
     public int getRowCount() {
         return rowCount;
     }
 
-    /** Returns the bytes of the rows. */
-    public long getSize() {
-        return files.stream().mapToLong(StagingFile::getSize).sum();
+    /** Returns the bytes of the values without any encoding, where a string takes 4 more than its length. */
+    public long getRawSize() {
+        return columns.stream().mapToLong(column -> column.rawSize).sum();
     }
 
     /** Returns the bytes that {@link #flush} would write. */
     public long getBufferedSize() {
-        return files.stream().mapToLong(StagingFile::getBufferedSize).sum();
+        return columns.stream()
+                .mapToLong(column -> column.file.getBufferedSize())
+                .sum();
     }
 
     public void append(Batch batch) {
-        Block block = new Block(batch.sourceId(), batch.rowCount(), new long[types.size()], new boolean[types.size()]);
-        for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-            Vector column = batch.getColumn(columnIndex);
-            block.offsets()[columnIndex] = files.get(columnIndex).getSize();
-            block.hasNulls()[columnIndex] = column.nulls() != null;
-            appendColumn(column, batch.rowCount(), files.get(columnIndex));
+        int count = batch.rowCount();
+        List<Long> offsets = new ArrayList<>(columns.size());
+        for (StagedColumn column : columns) {
+            Vector values = batch.getColumn(offsets.size());
+            Batch columnBatch = new Batch(count, List.of(values));
+            offsets.add(column.file.getSize());
+            column.file.append(
+                    BatchEncoder.getMaxEncodedSize(columnBatch), target -> encoder.encode(columnBatch, target));
+            column.rawSize += values.getLayout() == Layout.STRING
+                    ? 4L * count + values.sumStringLengths(count)
+                    : 8L * values.getWordCount() * count;
+            column.mayHaveNulls |= values.nulls() != null;
         }
-        blocks.add(block);
-        rowCount = Math.addExact(rowCount, batch.rowCount());
-        maxBatchSize = Math.max(maxBatchSize, batch.rowCount());
+        blocks.add(new Block(batch.sourceId(), count, offsets));
+        rowCount = Math.addExact(rowCount, count);
+        maxBatchSize = Math.max(maxBatchSize, count);
     }
 
     /** Moves the buffered rows to disk. It blocks. */
     public void flush() throws IOException {
-        for (StagingFile file : files) {
-            file.flush();
+        for (StagedColumn column : columns) {
+            column.file.flush();
         }
     }
 
     /** Ends appending. It blocks if {@link #flush} was called before. */
     public void seal() throws IOException {
         blocks.sort(Comparator.comparingInt(Block::sourceId));
-        for (StagingFile file : files) {
-            contents.add(file.seal());
+        for (StagedColumn column : columns) {
+            column.frames = column.file.seal();
         }
     }
 
     @Override
     public void close() throws IOException {
-        for (StagingFile file : files) {
-            file.close();
+        for (StagedColumn column : columns) {
+            column.file.close();
         }
     }
 
     Type getType(int columnIndex) {
-        return types.get(columnIndex);
+        return columns.get(columnIndex).type;
     }
 
-    long getColumnSize(int columnIndex) {
-        return files.get(columnIndex).getSize();
+    long getRawSize(int columnIndex) {
+        return columns.get(columnIndex).rawSize;
     }
 
     boolean mayHaveNulls(int columnIndex) {
-        return blocks.stream().anyMatch(block -> block.hasNulls()[columnIndex]);
+        return columns.get(columnIndex).mayHaveNulls;
     }
 
     int getMaxBatchSize() {
@@ -112,19 +132,22 @@ public final class StagedTable implements AutoCloseable {
         return memory.createChild();
     }
 
-    /** Replays {@code columnIndexes}, and returns whether every batch was visited. NULL strings are empty. */
+    /**
+     * Replays {@code columnIndexes}, and returns whether every batch was visited. String bytes stay valid until {@link
+     * #close}, and NULL strings are empty.
+     */
     boolean visitBatches(List<Integer> columnIndexes, BatchVisitor visitor) {
         try (MemoryContext scratchMemory = createScratchMemory()) {
-            long scratchSize = 16L * maxBatchSize;
-            Buffer scratch = scratchMemory.allocate(scratchSize * columnIndexes.size());
+            List<BatchDecoder> decoders = columnIndexes.stream()
+                    .map(columnIndex -> new BatchDecoder(List.of(getType(columnIndex)), scratchMemory))
+                    .toList();
             int firstRow = 0;
             for (Block block : blocks) {
-                List<Vector> columns = new ArrayList<>();
+                List<Vector> vectors = new ArrayList<>();
                 for (int columnIndex : columnIndexes) {
-                    columns.add(
-                            readColumn(block, columnIndex, scratch.slice(scratchSize * columns.size(), scratchSize)));
+                    vectors.add(readColumn(block, columnIndex, decoders.get(vectors.size())));
                 }
-                if (!visitor.visitBatch(new Batch(block.rowCount(), columns), firstRow)) {
+                if (!visitor.visitBatch(new Batch(block.rowCount(), vectors), firstRow)) {
                     return false;
                 }
                 firstRow += block.rowCount();
@@ -133,63 +156,23 @@ public final class StagedTable implements AutoCloseable {
         }
     }
 
-    private static void appendColumn(Vector column, int count, StagingFile file) {
-        Buffer nulls = column.nulls();
-        if (nulls != null) {
-            nulls.copyTo(0, file.append(count), 0, count);
+    private Vector readColumn(Block block, int columnIndex, BatchDecoder decoder) {
+        Buffer frames = columns.get(columnIndex).frames;
+        long offset = block.offsets().get(columnIndex);
+        Buffer frame = frames.slice(offset, frames.size() - offset);
+        BatchDecoder.verifyChecksum(frame);
+        Vector values = decoder.decode(frame).getColumn(0);
+        if (values.nulls() != null && values.getLayout() == Layout.STRING) {
+            clearNullStrings(values, block.rowCount());
         }
-        if (column.getLayout() == Layout.STRING) {
-            long byteCount = writeLengths(column, count, file.append(4L * count));
-            writeStringBytes(column, count, file.append(byteCount).address());
-        } else {
-            long byteCount = 8L * column.getWordCount() * count;
-            column.values().copyTo(0, file.append(byteCount), 0, byteCount);
-        }
+        return values;
     }
 
-    private static long writeLengths(Vector column, int count, Buffer lengths) {
-        long byteCount = 0;
+    private static void clearNullStrings(Vector strings, int count) {
         for (int row = 0; row < count; row++) {
-            int length = column.isNull(row) ? 0 : column.getStringLength(row);
-            lengths.setInt(row, length);
-            byteCount += length;
-        }
-        return byteCount;
-    }
-
-    private static void writeStringBytes(Vector column, int count, long firstAddress) {
-        long address = firstAddress;
-        for (int row = 0; row < count; row++) {
-            if (!column.isNull(row)) {
-                int length = column.getStringLength(row);
-                Strings.copy(column.getStringAddress(row), address, length);
-                address += length;
+            if (strings.isNull(row)) {
+                strings.values().setLong(2L * row + 1, 0);
             }
-        }
-    }
-
-    private Vector readColumn(Block block, int columnIndex, Buffer scratch) {
-        Type type = types.get(columnIndex);
-        Buffer content = contents.get(columnIndex);
-        int count = block.rowCount();
-        long offset = block.offsets()[columnIndex];
-        Buffer nulls = block.hasNulls()[columnIndex] ? content.slice(offset, count) : null;
-        long valuesOffset = nulls == null ? offset : offset + count;
-        if (type.getLayout() != Layout.STRING) {
-            return new Vector(
-                    type, content.slice(valuesOffset, 8L * type.getLayout().getWordCount() * count), nulls, null);
-        }
-        locateStrings(content.slice(valuesOffset, 4L * count), count, scratch);
-        return new Vector(type, scratch, nulls, null);
-    }
-
-    private static void locateStrings(Buffer lengths, int count, Buffer strings) {
-        long address = lengths.address() + lengths.size();
-        for (int row = 0; row < count; row++) {
-            int length = lengths.getInt(row);
-            strings.setLong(2L * row, address);
-            strings.setLong(2L * row + 1, length);
-            address += length;
         }
     }
 }

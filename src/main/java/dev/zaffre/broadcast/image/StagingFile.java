@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Append-only bytes that stay in memory until the first {@link #flush}, and then move to a temporary file. */
@@ -35,11 +36,10 @@ final class StagingFile implements AutoCloseable {
         return bufferedSize;
     }
 
-    /** Returns space for the next {@code byteCount} bytes, which is padded and valid until the next call. */
-    Buffer append(long byteCount) {
-        buffer = memory.grow(buffer, bufferedSize + byteCount);
-        bufferedSize += byteCount;
-        return buffer.slice(bufferedSize - byteCount, byteCount);
+    /** Appends what {@code writer} stores in a buffer of {@code maxSize} bytes; it returns their number. */
+    void append(long maxSize, ToIntFunction<Buffer> writer) {
+        buffer = memory.grow(buffer, bufferedSize + maxSize);
+        bufferedSize += writer.applyAsInt(buffer.slice(bufferedSize, maxSize));
     }
 
     void flush() throws IOException {
@@ -56,10 +56,9 @@ final class StagingFile implements AutoCloseable {
         bufferedSize = 0;
     }
 
-    /** Ends appending, and returns the content with padding. It is valid until {@link #close}. */
+    /** Ends appending, and returns the content, which is valid until {@link #close}. */
     @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
     Buffer seal() throws IOException {
-        append(Buffer.PADDING);
         Path filePath = path;
         if (filePath == null) {
             return buffer;

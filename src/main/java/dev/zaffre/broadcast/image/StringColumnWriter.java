@@ -39,9 +39,9 @@ final class StringColumnWriter {
         rowCount = table.getRowCount();
     }
 
-    /** Bounds every encoding, because a staged string takes 4 bytes more than its length. */
-    static long getMaxSize(long stagedSize) {
-        return SymbolEncoder.MAX_EXPANSION * stagedSize + (stagedSize < MIN_COMPRESSED_COLUMN_SIZE ? 0 : 16 * 256);
+    /** Bounds every encoding, because the raw size of a string is 4 bytes more than its length. */
+    static long getMaxSize(long rawSize) {
+        return SymbolEncoder.MAX_EXPANSION * rawSize + (rawSize < MIN_COMPRESSED_COLUMN_SIZE ? 0 : 16 * 256);
     }
 
     void write() {
