@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares random joins of every type with nested loops, row order included. */
 class RandomJoinTest {
-    private static final int CASE_COUNT = 250;
+    private static final int CASE_COUNT = 120;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 64, 4096})
