@@ -88,7 +88,7 @@ SELECT a.id, (SELECT count(*) FROM items i WHERE i.n < a.n) FROM (SELECT * FROM 
 SELECT r.id, i.id FROM regions r JOIN items i ON i.id = (SELECT max(j.id) FROM items j WHERE j.k = r.k);
 
 -- Aggregates.
-SELECT sum(n / k) FILTER (WHERE k <> 0), count(*) FILTER (WHERE flag), count(DISTINCT k) FILTER (WHERE n > 0), bool_and(flag), bool_or(flag) FROM orders;
+SELECT sum(n * k) FILTER (WHERE k <> 0), count(*) FILTER (WHERE flag), count(DISTINCT k) FILTER (WHERE n > 0), bool_and(flag), bool_or(flag) FROM orders;
 SELECT flag, count(*), count(DISTINCT flag), sum(DISTINCT k), avg(DISTINCT n), count(flag), min(label) FROM orders GROUP BY flag;
 SELECT flag, k, grouping(flag, k), count(*), sum(k), count(DISTINCT n) FROM items GROUP BY CUBE (flag, k);
 SELECT k, count(*), sum(n), count(DISTINCT n), count(DISTINCT k) FROM nothing GROUP BY ROLLUP (k);

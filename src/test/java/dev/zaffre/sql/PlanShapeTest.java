@@ -9,6 +9,7 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanPrinter;
 import dev.zaffre.plan.QueryPlan;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,13 @@ class PlanShapeTest {
                 .isInstanceOfSatisfying(
                         ImageSpec.QueryImage.class,
                         image -> assertThat(image.plan().estimatedRowCount()).isEqualTo(200_000));
+    }
+
+    @Test
+    void filterOfAnAggregateGuardsItsArgument() {
+        assertThat(PlanPrinter.print(plan("SELECT sum(10 / quantity) FILTER (WHERE quantity <> 0) FROM sales")))
+                .containsOnlyOnce("10 /")
+                .containsPattern("case\\(#\\d, \\(10 / #\\d\\), NULL\\)");
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanPrinter;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import java.util.List;
@@ -53,6 +54,19 @@ class QueryPlannerTest {
 
         assertThat(small.plan("SELECT 1")).isSameAs(first);
         assertThat(small.plan("SELECT 2")).isNotSameAs(second);
+    }
+
+    @Test
+    void queriesThatDifferInLiteralsKeepTheirOwnValuesAndErrors() {
+        String template = "SELECT store_id + %s FROM store WHERE region = '%s' AND store_id > %s GROUP BY store_id + 1";
+        planner.plan(template.formatted("1", "a", "2"));
+
+        assertThat(PlanPrinter.print(planner.plan(template.formatted("1", "b", "2.5"))))
+                .contains("(store_id > 2.5) AND (region = 'b')");
+        assertThatThrownBy(() -> planner.plan(template.formatted("3", "a", "2")))
+                .hasMessageContaining("not being grouped");
+        assertThatThrownBy(() -> planner.plan("\n" + template.formatted("1", "a", "'x'")))
+                .hasMessageContaining("At line 2, column 55");
     }
 
     @Test

@@ -67,7 +67,7 @@ final class AggregateBinder {
         List<Expression> results = new ArrayList<>();
         for (AggregateCall function : node.getAggCallList()) {
             Operation.Named named = (Operation.Named) requireNonNull(Operation.find(function.getAggregation()));
-            results.add(BindContext.locateErrors(named.position(), () -> bindFunction(named.name(), function)));
+            results.add(context.locateErrors(named.lineNumber(), () -> bindFunction(named.name(), function)));
         }
         List<ColumnReference> keys =
                 node.getGroupSet().asList().stream().map(this::getField).toList();

@@ -7,7 +7,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.UniqueKeys;
-import dev.zaffre.sql.parser.Position;
+import dev.zaffre.sql.parser.RewrittenSql;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one query share. */
 final class BindContext {
+    final RewrittenSql source;
     final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
     /** The outer value of each dynamic parameter of a subquery. */
@@ -25,7 +26,8 @@ final class BindContext {
 
     private @Nullable LocalDateTime startTime;
 
-    BindContext(ColumnRegistry columns, UniqueKeys uniqueKeys) {
+    BindContext(RewrittenSql source, ColumnRegistry columns, UniqueKeys uniqueKeys) {
+        this.source = source;
         this.columns = columns;
         this.uniqueKeys = uniqueKeys;
     }
@@ -51,12 +53,12 @@ final class BindContext {
         return column;
     }
 
-    /** Runs {@code step}, and adds {@code position} to the message of its error. */
-    static <T> T locateErrors(Position position, Supplier<T> step) {
+    /** Runs {@code step}, and adds the position of the token at {@code lineNumber} to the message of its error. */
+    <T> T locateErrors(int lineNumber, Supplier<T> step) {
         try {
             return step.get();
         } catch (ZaffreException e) {
-            throw position.createError(e.getCode(), e.getMessage());
+            throw source.getPosition(lineNumber).createError(e.getCode(), e.getMessage());
         }
     }
 }

@@ -19,7 +19,6 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
-import dev.zaffre.sql.parser.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -66,14 +65,11 @@ final class ExpressionBinder {
                 || getOperands(node).stream().anyMatch(ExpressionBinder::containsSubquery);
     }
 
-    List<Expression> bindConjuncts(List<RexNode> conjuncts, @Nullable Position position) {
+    /** Binds {@code conjuncts}, which are operands of {@code condition}. */
+    List<Expression> bindConjuncts(List<RexNode> conjuncts, RexNode condition) {
         List<Expression> values = bindAll(conjuncts);
-        Supplier<List<Expression>> conjunction = () -> Scalars.toConjuncts(Operators.bind("and", values));
-        return position == null ? conjunction.get() : BindContext.locateErrors(position, conjunction);
-    }
-
-    static @Nullable Position findPosition(RexNode node) {
-        return findOperation(node) instanceof Operation.Named named ? named.position() : null;
+        int lineNumber = findOperation(condition) instanceof Operation.Named named ? named.lineNumber() : 1;
+        return context.locateErrors(lineNumber, () -> Scalars.toConjuncts(Operators.bind("and", values)));
     }
 
     Expression bind(RexNode node) {
@@ -90,15 +86,16 @@ final class ExpressionBinder {
     private Expression bindCall(RexCall call) {
         return switch (findOperation(call)) {
             case Operation.Constant constant -> constant.literal();
+            case Operation.Placeholder placeholder -> context.source.readLiteral(placeholder.lineNumber());
             case Operation.Cast conversion -> {
                 Expression value = bind(call.getOperands().getFirst());
-                yield BindContext.locateErrors(conversion.position(), () -> Casts.bind(value, conversion.target()));
+                yield context.locateErrors(conversion.lineNumber(), () -> Casts.bind(value, conversion.target()));
             }
             case Operation.Subquery subquery -> {
                 BoundRelation query = bindSubquery(call);
-                yield BindContext.locateErrors(subquery.position(), () -> subqueries.bindScalar(query));
+                yield context.locateErrors(subquery.lineNumber(), () -> subqueries.bindScalar(query));
             }
-            case Operation.Named named -> BindContext.locateErrors(named.position(), prepare(named.name(), call));
+            case Operation.Named named -> context.locateErrors(named.lineNumber(), prepare(named.name(), call));
             case null -> throw unsupported("Row values are not supported in ORDER BY");
         };
     }
@@ -200,7 +197,7 @@ final class ExpressionBinder {
         List<RexNode> operands = getOperands(node);
         if (findOperation(node) instanceof Operation.Cast conversion) {
             Expression text = bind(operands.getFirst());
-            return BindContext.locateErrors(conversion.position(), () -> {
+            return context.locateErrors(conversion.lineNumber(), () -> {
                 if (text instanceof Literal literal && literal.getValue() instanceof String value) {
                     return Interval.parse(value);
                 }

@@ -60,7 +60,7 @@ public final class RelationBinder {
     }
 
     public static LogicalQuery bind(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
-        BindContext context = new BindContext(columns, uniqueKeys);
+        BindContext context = new BindContext(query.source(), columns, uniqueKeys);
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
         Relations.checkSize(root.relation());
         return new LogicalQuery(root.relation(), root.fields(), query.columnNames(), context.hasReadClock());
@@ -115,7 +115,7 @@ public final class RelationBinder {
         Relation relation = input.relation();
         for (List<RexNode> conjuncts : List.of(plain, withSubqueries)) {
             ExpressionBinder binder = new ExpressionBinder(context, input.fields(), List.of(relation));
-            List<Expression> bound = binder.bindConjuncts(conjuncts, ExpressionBinder.findPosition(condition));
+            List<Expression> bound = binder.bindConjuncts(conjuncts, condition);
             relation = Relations.filter(binder.getInput(0), bound);
         }
         return new BoundRelation(relation, input.fields());
@@ -154,9 +154,8 @@ public final class RelationBinder {
         List<Relation> sides = List.of(left.relation(), right.relation());
         ExpressionBinder binder = new ExpressionBinder(
                 context, fields, join.getJoinType() == JoinRelType.RIGHT ? sides.reversed() : sides);
-        List<Expression> conditions = binder.bindConjuncts(
-                ExpressionBinder.splitCondition(join.getCondition()),
-                ExpressionBinder.findPosition(join.getCondition()));
+        List<Expression> conditions =
+                binder.bindConjuncts(ExpressionBinder.splitCondition(join.getCondition()), join.getCondition());
         JoinKind kind = join.getJoinType() == JoinRelType.FULL ? JoinKind.FULL : JoinKind.LEFT;
         return new BoundRelation(new Join(kind, binder.getInput(0), binder.getInput(1), conditions), fields);
     }

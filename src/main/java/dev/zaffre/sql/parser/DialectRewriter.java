@@ -5,12 +5,14 @@ import dev.zaffre.sql.parser.RewrittenSql.Line;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Rewrites PostgreSQL's spelling into a subset that Calcite parses correctly. Names are quoted, strings become their line number
+ * Rewrites PostgreSQL's spelling into a subset that Calcite parses correctly. Names are quoted, literals become their line number
  * (their content stays in the token), functions with keyword arguments become ordinary calls, and every cast becomes
  * the subscript {@code [0]}, which has the precedence of {@code ::}.
  */
@@ -19,8 +21,8 @@ final class DialectRewriter {
     /** Calcite's parser needs quadratic time and linear stack for a chain of operators. */
     private static final long MAX_OPERATOR_CHAIN_LENGTH = 10_000;
 
-    private static final Set<String> OPERATORS = Set.of(
-            "and or not is in like ilike between + - * / % || :: = <> != < <= > >= union intersect except".split(" "));
+    private static final Set<String> OPERATORS =
+            Set.of("and or not is in like ilike between + - * / % || :: = <> != < <= > >=".split(" "));
     private static final Set<String> LITERAL_TYPES =
             Set.of("date", "time", "timestamp", "timestamptz", "decimal", "numeric");
     private static final Pattern INTERVAL_UNIT =
@@ -30,6 +32,7 @@ final class DialectRewriter {
     private static final class Group {
         final String functionName;
         boolean hasSeparator;
+        boolean lacksFrom;
         int chainLength;
 
         Group(String functionName) {
@@ -39,6 +42,10 @@ final class DialectRewriter {
 
     private final List<Token> tokens;
     private final List<Line> lines = new ArrayList<>();
+    private final List<Token> lineTokens = new ArrayList<>();
+    /** Equal literals share the line number of the first, so that Calcite can match expressions with GROUP BY. */
+    private final Map<Map.Entry<Token.Kind, String>, Integer> placeholders = new HashMap<>();
+
     private final Deque<Group> groups = new ArrayDeque<>(List.of(new Group("")));
     private int index;
     private long parsingCost;
@@ -52,7 +59,7 @@ final class DialectRewriter {
         while (rewriter.index < tokens.size()) {
             rewriter.rewriteToken(tokens.get(rewriter.index++));
         }
-        return new RewrittenSql(rewriter.lines);
+        return new RewrittenSql(rewriter.lines, rewriter.lineTokens);
     }
 
     private void rewriteToken(Token token) {
@@ -60,8 +67,8 @@ final class DialectRewriter {
         switch (token.kind()) {
             case WORD -> rewriteWord(token);
             case QUOTED_NAME -> emitName(token.text(), token);
-            case STRING, BINARY_STRING -> emitString(token);
-            case NUMBER -> emit(token.text(), token);
+            case STRING, BINARY_STRING -> emitPlaceholder(token);
+            case NUMBER -> rewriteNumber(token);
             case SYMBOL -> rewriteSymbol(token);
             case END -> emit(";", token);
         }
@@ -71,7 +78,7 @@ final class DialectRewriter {
         Group group = groups.getFirst();
         if (token.isAnyOf(",", "when")) {
             group.chainLength = 0;
-        } else if (OPERATORS.contains(token.text()) && token.is(token.text())) {
+        } else if (isOperator(token) || token.isAnyOf("union", "intersect", "except")) {
             parsingCost += ++group.chainLength;
         }
         if (parsingCost > MAX_OPERATOR_CHAIN_LENGTH * MAX_OPERATOR_CHAIN_LENGTH / 2) {
@@ -80,6 +87,20 @@ final class DialectRewriter {
                             ErrorCode.INVALID_SQL,
                             "The query is more complex than a chain of " + MAX_OPERATOR_CHAIN_LENGTH + " operators");
         }
+    }
+
+    /** Calcite must see the value of a number that may be an ordinal or a row count, or that is negated. */
+    private void rewriteNumber(Token number) {
+        Token previous = peek(-2);
+        if (!previous.isAnyOf("-", "limit", "offset") && (isOperator(previous) || isOperator(peek(0)))) {
+            emitPlaceholder(number);
+        } else {
+            emit(number.text(), number);
+        }
+    }
+
+    private static boolean isOperator(Token token) {
+        return OPERATORS.contains(token.text()) && token.is(token.text());
     }
 
     private void rewriteSymbol(Token token) {
@@ -115,12 +136,24 @@ final class DialectRewriter {
             emitName(word.text(), word);
             return;
         }
+        supplyFromClause(previous, word);
         if (word.is("case")) {
             openGroup("", word);
         } else if (word.is("end")) {
             closeGroup(word);
         }
         emit(word.text(), word);
+    }
+
+    /** Calcite accepts WHERE, GROUP BY and HAVING only after FROM. */
+    private void supplyFromClause(Token previous, Token keyword) {
+        Group group = groups.getFirst();
+        if (group.lacksFrom && keyword.isAnyOf("where", "group", "having")) {
+            emit("from (values (true))", keyword);
+            group.lacksFrom = false;
+        } else if (keyword.is("select") || (keyword.is("from") && !previous.is("distinct"))) {
+            group.lacksFrom = keyword.is("select");
+        }
     }
 
     /** Rewrites a keyword that separates the arguments of the enclosing function. */
@@ -152,7 +185,7 @@ final class DialectRewriter {
         }
         if (LITERAL_TYPES.contains(word.text()) && value.kind() == Token.Kind.STRING) {
             index++;
-            emitString(value);
+            emitPlaceholder(value);
             emitCast(new TypeName(word.text(), List.of()), word);
             return true;
         }
@@ -177,7 +210,7 @@ final class DialectRewriter {
             // The precision of the leading field, as in INTERVAL '90' DAY (3), has no effect.
             index += 3;
         }
-        emitString(new Token(Token.Kind.STRING, text, value.position()));
+        emitPlaceholder(new Token(Token.Kind.STRING, text, value.position()));
         emitCast(new TypeName("interval", List.of()), word);
         return true;
     }
@@ -195,7 +228,7 @@ final class DialectRewriter {
         emitName(word.is("trim") ? readTrimFunctionName() : word.text(), word);
         emit("(", word);
         if (word.is("extract") && peek(0).kind() == Token.Kind.WORD) {
-            emitString(tokens.get(index++));
+            emitPlaceholder(tokens.get(index++));
         }
         return true;
     }
@@ -273,15 +306,19 @@ final class DialectRewriter {
         emit('"' + name.replace("\"", "\"\"") + '"', token);
     }
 
-    private void emitString(Token token) {
-        emit("'" + (lines.size() + 1) + "'", token);
+    private void emitPlaceholder(Token token) {
+        emit(
+                "'" + placeholders.computeIfAbsent(Map.entry(token.kind(), token.text()), _ -> lines.size() + 1) + "'",
+                token);
     }
 
     private void emitCast(TypeName target, Token token) {
-        lines.add(new Line("[0]", token, target));
+        lines.add(new Line("[0]", target));
+        lineTokens.add(token);
     }
 
     private void emit(String text, Token token) {
-        lines.add(new Line(text, token, null));
+        lines.add(new Line(text, null));
+        lineTokens.add(token);
     }
 }

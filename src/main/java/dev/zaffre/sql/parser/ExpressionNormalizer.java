@@ -8,7 +8,6 @@ import dev.zaffre.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,7 +30,7 @@ final class ExpressionNormalizer {
 
     private final RewrittenSql source;
     private final UnaryOperator<SqlNode> queryNormalizer;
-    private final Map<Literal, OpaqueFunction> constants = new HashMap<>();
+    private final Map<Operation, OpaqueFunction> constants = new HashMap<>();
     private int depth;
     private int nodeCount;
 
@@ -54,7 +53,7 @@ final class ExpressionNormalizer {
                 createCall(OpaqueFunction.SUBQUERY, query, List.of(queryNormalizer.apply(query)));
             case SqlCase choice -> normalizeCase(choice);
             case SqlCall call -> normalizeCall(call);
-            default -> throw source.getLine(node).token().createSyntaxError();
+            default -> throw source.getToken(node).createSyntaxError();
         });
     }
 
@@ -76,11 +75,10 @@ final class ExpressionNormalizer {
         return switch (call.getKind()) {
             case AND, OR -> createCall(name, call, normalizeAll(flattenChain(call)));
             case ITEM -> {
-                RewrittenSql.Line line = source.getLine(call.operand(1));
-                TypeName target = requireNonNull(line.castTarget());
+                TypeName target = source.getCastTarget(call.operand(1));
                 yield new OpaqueFunction(
                                 "cast " + target,
-                                new Operation.Cast(target, line.token().position()))
+                                new Operation.Cast(target, RewrittenSql.getLineNumber(call.operand(1))))
                         .createCall(call.getParserPosition(), normalize(call.operand(0)));
             }
             case FILTER -> {
@@ -94,7 +92,7 @@ final class ExpressionNormalizer {
                         .createCall(call.getParserPosition(), aggregate, normalizeCondition(call.operand(1)));
             }
             case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
-            case LITERAL_CHAIN -> throw source.getLine(call.operand(1)).token().createSyntaxError();
+            case LITERAL_CHAIN -> throw source.getToken(call.operand(1)).createSyntaxError();
             case PLUS, MINUS, TIMES, DIVIDE, MOD ->
                 createArithmetic(name, call, normalize(call.operand(0)), normalize(call.operand(1)));
             default -> normalizeFunction(name, call);
@@ -143,7 +141,7 @@ final class ExpressionNormalizer {
                 && call.operand(0) instanceof SqlIdentifier identifier
                 && identifier.isStar()
                 && identifier.names.size() == 1;
-        return new OpaqueAggregate(new Operation.Named(name, source.getPosition(call)))
+        return new OpaqueAggregate(new Operation.Named(name, RewrittenSql.getLineNumber(call)))
                 .createCall(
                         call.getFunctionQuantifier(),
                         call.getParserPosition(),
@@ -173,45 +171,19 @@ final class ExpressionNormalizer {
     }
 
     private SqlNode normalizeLiteral(SqlLiteral literal) {
-        Token token = source.getLine(literal).token();
-        Literal value = switch (literal.getTypeName()) {
-            case NULL -> new Literal(Type.VARCHAR, null);
-            case BOOLEAN -> Literal.of(Type.BOOLEAN, literal.getValue());
-            case CHAR ->
-                readString(source.getLine(Integer.parseInt(literal.getValueAs(String.class)))
-                        .token());
-            default -> readNumber((SqlNumericLiteral) literal, token);
+        Operation operation = switch (literal.getTypeName()) {
+            case NULL -> new Operation.Constant(new Literal(Type.VARCHAR, null));
+            case BOOLEAN -> new Operation.Constant(Literal.of(Type.BOOLEAN, literal.getValue()));
+            case CHAR -> new Operation.Placeholder(Integer.parseInt(literal.getValueAs(String.class)));
+            default ->
+                new Operation.Constant(Literals.readNumber(
+                        literal.getValueAs(BigDecimal.class),
+                        ((SqlNumericLiteral) literal).isExact(),
+                        source.getToken(literal)));
         };
         return constants
-                .computeIfAbsent(
-                        value, _ -> new OpaqueFunction("constant " + constants.size(), new Operation.Constant(value)))
+                .computeIfAbsent(operation, _ -> new OpaqueFunction("constant " + constants.size(), operation))
                 .createCall(literal.getParserPosition());
-    }
-
-    private static Literal readString(Token token) {
-        if (token.kind() != Token.Kind.BINARY_STRING) {
-            return new Literal(Type.VARCHAR, token.text());
-        }
-        if (token.text().length() % 2 != 0 || !token.text().chars().allMatch(HexFormat::isHexDigit)) {
-            throw token.createSyntaxError();
-        }
-        return new Literal(Type.VARBINARY, token.text().toLowerCase(Locale.ROOT));
-    }
-
-    private static Literal readNumber(SqlNumericLiteral literal, Token token) {
-        BigDecimal value = literal.getValueAs(BigDecimal.class);
-        int precision = Math.max(value.precision(), value.scale());
-        if (!literal.isExact() || precision > Type.MAX_PRECISION) {
-            if (Double.isInfinite(value.doubleValue())) {
-                throw token.position().createError(ErrorCode.INVALID_SQL, "The number " + value + " is out of range");
-            }
-            return Literal.of(Type.DOUBLE, value.doubleValue());
-        }
-        int bitCount = value.unscaledValue().bitLength();
-        if (literal.isInteger() && bitCount < Long.SIZE) {
-            return Literal.of(bitCount < Integer.SIZE ? Type.INTEGER : Type.BIGINT, value.longValueExact());
-        }
-        return Literal.of(Type.decimal(precision, value.scale()), value);
     }
 
     private List<SqlNode> normalizeAll(List<SqlNode> nodes) {
@@ -219,6 +191,6 @@ final class ExpressionNormalizer {
     }
 
     private SqlNode createCall(String name, SqlNode original, List<SqlNode> operands) {
-        return OpaqueFunction.createCall(name, source, original, operands);
+        return OpaqueFunction.createCall(name, original, operands);
     }
 }

@@ -121,18 +121,18 @@ final class MergedColumns {
         List<SqlNode> equalities = new ArrayList<>();
         for (String name : names) {
             List<SqlNode> pair = List.of(take(name, left, join), take(name, right, join));
-            equalities.add(OpaqueFunction.createCall("=", source, join, pair));
+            equalities.add(OpaqueFunction.createCall("=", join, pair));
             SqlNode value = switch (join.getJoinType()) {
-                case FULL -> OpaqueFunction.createCall("coalesce", source, join, pair);
+                case FULL -> OpaqueFunction.createCall("coalesce", join, pair);
                 case RIGHT -> pair.getLast();
                 default -> pair.getFirst();
             };
             merged.add(new FromColumn(name, value, true));
         }
-        SqlNode condition = OpaqueFunction.createCall("and", source, join, equalities);
+        SqlNode condition = OpaqueFunction.createCall("and", join, equalities);
         join.setOperand(1, SqlLiteral.createBoolean(false, join.getParserPosition()));
         join.setOperand(4, JoinConditionType.ON.symbol(join.getParserPosition()));
-        join.setOperand(5, OpaqueFunction.createCall(Operation.CONDITION, source, join, List.of(condition)));
+        join.setOperand(5, OpaqueFunction.createCall(Operation.CONDITION, join, List.of(condition)));
         return merged;
     }
 

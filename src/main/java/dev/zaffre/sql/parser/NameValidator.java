@@ -178,7 +178,7 @@ final class NameValidator extends SqlValidatorImpl {
                 expression,
                 name -> scope.getChildren().contains(scope.fullyQualify(name).namespace)
                         ? name
-                        : OpaqueFunction.createCall(Operation.OUTER_COLUMN, source, name, List.of(name)));
+                        : OpaqueFunction.createCall(Operation.OUTER_COLUMN, name, List.of(name)));
     }
 
     /** Lets the ordinals of GROUP BY count the columns of stars. */

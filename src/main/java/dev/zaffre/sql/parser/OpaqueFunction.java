@@ -37,8 +37,8 @@ final class OpaqueFunction extends SqlFunction {
     }
 
     /** Returns a call of the function {@code name} at the position of {@code original}. */
-    static SqlCall createCall(String name, RewrittenSql source, SqlNode original, List<SqlNode> operands) {
-        return new OpaqueFunction(name, new Operation.Named(name, source.getPosition(original)))
+    static SqlCall createCall(String name, SqlNode original, List<SqlNode> operands) {
+        return new OpaqueFunction(name, new Operation.Named(name, RewrittenSql.getLineNumber(original)))
                 .createCall(original.getParserPosition(), operands);
     }
 

@@ -8,7 +8,7 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 
 /** A validated query as an untyped relational tree whose calls are {@link Operation}s. */
-public record ParsedQuery(RelRoot root, List<String> columnNames) {
+public record ParsedQuery(RelRoot root, List<String> columnNames, RewrittenSql source) {
     /** Returns the table that {@code scan} reads. Its fields are the table's columns. */
     public static TableSchema getTable(RelNode scan) {
         return requireNonNull(scan.getTable()).unwrapOrThrow(QueryParser.CatalogTable.class).schema;

@@ -12,6 +12,7 @@ import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
 import org.apache.calcite.jdbc.CalciteSchema;
 import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeSystem;
@@ -30,6 +31,8 @@ import org.apache.calcite.sql.validate.SqlValidator;
  * grouping. Types and the meaning of expressions are left to the binder. Thread-safe.
  */
 public final class QueryParser {
+    private static final int CACHED_TREE_COUNT = 256;
+    private static final int MAX_CACHED_LINE_COUNT = 1_024;
     private static final SqlParser.Config PARSER_CONFIG =
             SqlParser.config().withConformance(NameValidator.CONFORMANCE).withIdentifierMaxLength(Integer.MAX_VALUE);
     private static final CalciteConnectionConfig CONNECTION_CONFIG =
@@ -52,6 +55,12 @@ public final class QueryParser {
         }
     }
 
+    /** The result of Calcite, which binders only read. */
+    private record Tree(RelRoot root, List<String> columnNames) {}
+
+    /** Calcite takes most of the planning time, and queries that differ only in literals share its result. */
+    private final LruCache<List<RewrittenSql.Line>, Tree> trees = new LruCache<>(CACHED_TREE_COUNT);
+
     private final CalciteSchema rootSchema = CalciteSchema.createRootSchema(false, false);
 
     public QueryParser(List<TableSchema> tables) {
@@ -69,17 +78,27 @@ public final class QueryParser {
     /** Returns the query that {@code tokens} spell, or throws INVALID_SQL or UNSUPPORTED. */
     public ParsedQuery parse(List<Token> tokens) {
         RewrittenSql source = DialectRewriter.rewrite(tokens);
+        Tree tree = trees.find(source.lines());
+        if (tree == null) {
+            tree = convert(source);
+            if (source.lines().size() <= MAX_CACHED_LINE_COUNT) {
+                trees.put(source.lines(), tree);
+            }
+        }
+        return new ParsedQuery(tree.root(), tree.columnNames(), source);
+    }
+
+    private Tree convert(RewrittenSql source) {
         ColumnNames columnNames = new ColumnNames();
         CalciteCatalogReader catalogReader = new CalciteCatalogReader(
                 rootSchema, List.of(), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
         SqlValidator validator = new NameValidator(catalogReader, source, columnNames);
         try {
             SqlNode query = validator.validate(new QueryNormalizer(source, columnNames).normalize(parseText(source)));
-            return new ParsedQuery(
+            return new Tree(
                     new RelationConverter(validator, catalogReader).convert(query), columnNames.listNames(query));
         } catch (CalciteContextException e) {
-            throw source.getLine(e.getPosLine())
-                    .token()
+            throw source.getToken(e.getPosLine())
                     .position()
                     .createError(ErrorCode.INVALID_SQL, describeValidationError(e));
         }
@@ -91,13 +110,12 @@ public final class QueryParser {
                     .parseStmtList()
                     .getFirst();
             if (!statement.isA(SqlKind.QUERY)) {
-                throw source.getLine(statement).token().createSyntaxError();
+                throw source.getToken(statement).createSyntaxError();
             }
             return statement;
         } catch (SqlParseException e) {
             SqlParserPos position = e.getPos();
-            throw source.getLine(position == null ? 1 : position.getEndLineNum())
-                    .token()
+            throw source.getToken(position == null ? 1 : position.getEndLineNum())
                     .createSyntaxError();
         }
     }

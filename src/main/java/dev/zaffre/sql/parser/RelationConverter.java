@@ -107,17 +107,17 @@ final class RelationConverter extends SqlToRelConverter {
             return null;
         }
         if (call.getKind() == SqlKind.EXISTS && Operation.find(call.getOperator()) instanceof Operation.Named named) {
-            return convertSubquery(call.operand(0), named.position(), block);
+            return convertSubquery(call.operand(0), named.lineNumber(), block);
         }
         return rexBuilder.makeCall(
                 call.getOperator(),
                 call.getOperandList().stream().map(block::convertExpression).toList());
     }
 
-    private RexNode convertSubquery(SqlNode query, Position position, Blackboard block) {
+    private RexNode convertSubquery(SqlNode query, int lineNumber, Blackboard block) {
         OuterBlock outer = new OuterBlock(block, new ArrayList<>(), new ArrayList<>());
         outerBlocks.push(outer);
-        Operation subquery = new Operation.Subquery(convert(query), outer.parameterIndexes(), position);
+        Operation subquery = new Operation.Subquery(convert(query), outer.parameterIndexes(), lineNumber);
         outerBlocks.pop();
         return rexBuilder.makeCall(new OpaqueFunction("query " + subqueryCount++, subquery), outer.arguments());
     }

@@ -1,28 +1,54 @@
 package dev.zaffre.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.plan.Expression.Literal;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
-/** The text that Calcite parses. Each token has its own line, so a line number identifies the original token. */
-record RewrittenSql(List<Line> lines) {
+/**
+ * The text that Calcite parses. Each token has its own line, so a line number identifies the original token. Most
+ * literals are placeholders, so queries that differ only in those have equal {@code lines}.
+ *
+ * @param tokens the original of each line
+ */
+public record RewrittenSql(List<Line> lines, List<Token> tokens) {
     /** One line; {@code castTarget} is present on the subscript that stands for a cast. */
-    record Line(String text, Token token, @Nullable TypeName castTarget) {}
+    public record Line(String text, @Nullable TypeName castTarget) {}
+
+    /** Returns the position in the original text of the token at {@code lineNumber}. */
+    public Position getPosition(int lineNumber) {
+        return getToken(lineNumber).position();
+    }
+
+    /** Returns the value of the placeholder at {@code lineNumber}. */
+    public Literal readLiteral(int lineNumber) {
+        return Literals.read(getToken(lineNumber));
+    }
+
+    static int getLineNumber(SqlNode node) {
+        return node.getParserPosition().getLineNum();
+    }
 
     String getText() {
         return lines.stream().map(Line::text).collect(Collectors.joining("\n"));
     }
 
-    Line getLine(int lineNumber) {
-        return lines.get(Math.clamp(lineNumber - 1, 0, lines.size() - 1));
-    }
-
-    Line getLine(SqlNode node) {
-        return getLine(node.getParserPosition().getLineNum());
-    }
-
     Position getPosition(SqlNode node) {
-        return getLine(node).token().position();
+        return getToken(node).position();
+    }
+
+    Token getToken(int lineNumber) {
+        return tokens.get(Math.clamp(lineNumber - 1, 0, tokens.size() - 1));
+    }
+
+    Token getToken(SqlNode node) {
+        return getToken(getLineNumber(node));
+    }
+
+    TypeName getCastTarget(SqlNode subscript) {
+        return requireNonNull(lines.get(getLineNumber(subscript) - 1).castTarget());
     }
 }

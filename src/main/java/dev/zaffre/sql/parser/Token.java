@@ -23,7 +23,7 @@ public record Token(Kind kind, String text, Position position) {
     }
 
     public boolean isAnyOf(String... candidates) {
-        return Arrays.stream(candidates).anyMatch(this::is);
+        return Arrays.asList(candidates).contains(text) && is(text);
     }
 
     public boolean isName() {
