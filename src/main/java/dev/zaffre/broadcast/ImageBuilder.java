@@ -62,8 +62,8 @@ final class ImageBuilder {
     }
 
     /**
-     * Claims the sections of {@code request} until {@link #endBuild}, or returns the end of the build that has claimed some.
-     * Coordinators that ask for one image at the same time thereby share one build.
+     * Claims the sections of {@code request} until {@link #endBuild}, or returns the end of the build that has claimed
+     * some. Coordinators that ask for one image at the same time thereby share one build.
      */
     synchronized @Nullable CompletableFuture<?> tryBeginBuild(BuildRequest request) {
         for (Map.Entry<BuildRequest, CompletableFuture<Void>> running : runningBuilds.entrySet()) {

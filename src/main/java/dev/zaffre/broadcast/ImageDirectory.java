@@ -22,8 +22,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * The coordinator's side of broadcast joins: it turns image specifications into descriptors, and has the missing sections
- * built. Its state is only a cache of what the workers hold, so coordinators need not agree. Thread-safe; it never blocks.
+ * The coordinator's side of broadcast joins: it turns image specifications into descriptors, and has the missing
+ * sections built. Its state is only a cache of what the workers hold, so coordinators need not agree. Thread-safe; it
+ * never blocks.
  */
 public final class ImageDirectory {
     private static final int MAX_SHARED_IMAGE_COUNT = 4096;
@@ -77,8 +78,8 @@ public final class ImageDirectory {
     }
 
     /**
-     * Reports that an attempt with these descriptors failed with WORKER_LOST. The next acquisition asks the workers again,
-     * which costs one message if the holder is fine, and rebuilds only what no live worker has.
+     * Reports that an attempt with these descriptors failed with WORKER_LOST. The next acquisition asks the workers
+     * again, which costs one message if the holder is fine, and rebuilds only what no live worker has.
      */
     public void invalidate(Collection<ImageDescriptor> descriptors) {
         for (ImageDescriptor descriptor : descriptors) {

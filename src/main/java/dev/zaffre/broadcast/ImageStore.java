@@ -37,8 +37,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * The worker's side of broadcast joins: it builds, caches, relays and opens images. Creating a factory starts the load of
- * its image without blocking, and closing the factory releases the image. Thread-safe.
+ * The worker's side of broadcast joins: it builds, caches, relays and opens images. Creating a factory starts the load
+ * of its image without blocking, and closing the factory releases the image. Thread-safe.
  */
 public final class ImageStore implements AutoCloseable {
     private static final long EVICTION_PERIOD_MILLIS = 200;

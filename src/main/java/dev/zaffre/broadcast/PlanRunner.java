@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface PlanRunner {
     /**
-     * Acquires the images of {@code plan}, runs it and returns its rows. It fails with WORKER_LOST if a preferred node is
-     * lost. Cancelling the future cancels the plan.
+     * Acquires the images of {@code plan}, runs it and returns its rows. It fails with WORKER_LOST if a preferred node
+     * is lost. Cancelling the future cancels the plan.
      */
     CompletableFuture<List<List<Object>>> run(QueryPlan plan);
 }

@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a coordinator knows about the image of one table version and key. A section without a live holder is first searched
- * for, on the likely workers and then on all, and only then built.
+ * What a coordinator knows about the image of one table version and key. A section without a live holder is first
+ * searched for, on the likely workers and then on all, and only then built.
  */
 final class SharedImage {
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(1);

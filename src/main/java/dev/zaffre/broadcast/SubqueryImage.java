@@ -14,7 +14,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** The coordinator's side of a query-scoped image: it runs the build, and renews the builder's lease until it is closed. */
+/**
+ * The coordinator's side of a query-scoped image: it runs the build, and renews the builder's lease until it is closed.
+ */
 final class SubqueryImage {
     private static final int RENEWALS_PER_TIMEOUT = 5;
 

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The sections on one worker, counted by reference. A section is a file, and is <em>loaded</em> while its pages are
  * verified and faulted in. Beyond the limits, idle shared sections are unloaded and then deleted, least recently used
- * first. Sections in use may exceed the limits: their pages belong to the kernel's page cache, which reclaims them under
- * pressure. A query-scoped section is query memory, and is deleted as soon as it is idle.
+ * first. Sections in use may exceed the limits: their pages belong to the kernel's page cache, which reclaims them
+ * under pressure. A query-scoped section is query memory, and is deleted as soon as it is idle.
  */
 public final class SectionCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SectionCache.class);
@@ -78,8 +78,8 @@ public final class SectionCache implements AutoCloseable {
     }
 
     /**
-     * Starts to load a section, from the tree of {@code source} unless it is here. {@code opener} runs once for each load,
-     * on another thread. {@code queryPool} accounts the section if it is query-scoped.
+     * Starts to load a section, from the tree of {@code source} unless it is here. {@code opener} runs once for each
+     * load, on another thread. {@code queryPool} accounts the section if it is query-scoped.
      */
     public synchronized Reference acquire(
             SectionId id, NodeAddress source, MemoryPool queryPool, BiFunction<Buffer, MemoryContext, Object> opener) {

@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file of one section, mapped for as long as it exists. One thread fills it in order, and others may read the chunks
- * that it already has. It is never synced: a restarted worker starts with an empty cache.
+ * The file of one section, mapped for as long as it exists. One thread fills it in order, and others may read the
+ * chunks that it already has. It is never synced: a restarted worker starts with an empty cache.
  */
 public final class SectionFile implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SectionFile.class);
@@ -67,7 +67,9 @@ public final class SectionFile implements AutoCloseable {
         NativeMemory.adviseHugePages(content.address(), size);
     }
 
-    /** Creates a complete file. {@code writer} gets {@code maxSize} zero bytes, and returns how many are the section. */
+    /**
+     * Creates a complete file. {@code writer} gets {@code maxSize} zero bytes, and returns how many are the section.
+     */
     public static SectionFile write(Path directory, long maxSize, ToLongFunction<Buffer> writer) throws IOException {
         SectionFile file = new SectionFile(directory, maxSize);
         try (FileChannel channel = FileChannel.open(file.path, WRITE)) {

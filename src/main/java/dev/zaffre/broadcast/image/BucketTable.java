@@ -7,13 +7,14 @@ import java.util.function.LongConsumer;
 /**
  * The table of sparse words: exact for any 64-bit word, at 12.8 bytes for each row and one cache line for most lookups.
  *
- * <p>A bucket is a cache line of seven slots and a control word. The hash is a bijection, so an entry stores only the bits
- * that its bucket does not imply: the lowest byte is its tag in the control word, and the slot holds the next {@code 60 -
- * rowBits} bits, a 4-bit attempt number and the row plus one. That identifies the hash if there are at least {@code
- * 2^(rowBits - 4)} buckets. The tags of a bucket are distinct, so a lookup compares one slot, without a branch.
+ * <p>A bucket is a cache line of seven slots and a control word. The hash is a bijection, so an entry stores only the
+ * bits that its bucket does not imply: the lowest byte is its tag in the control word, and the slot holds the next
+ * {@code 60 - rowBits} bits, a 4-bit attempt number and the row plus one. That identifies the hash if there are at
+ * least {@code 2^(rowBits - 4)} buckets. The tags of a bucket are distinct, so a lookup compares one slot, without a
+ * branch.
  *
- * <p>A word whose bucket is full or has its tag sets one bit of the control word's last byte, and moves to the bucket of
- * its next attempt. Only lookups that find their bit set follow it.
+ * <p>A word whose bucket is full or has its tag sets one bit of the control word's last byte, and moves to the bucket
+ * of its next attempt. Only lookups that find their bit set follow it.
  */
 final class BucketTable implements WordTable {
     static final int BUCKET_SIZE = 64;
@@ -117,8 +118,9 @@ final class BucketTable implements WordTable {
     }
 
     /**
-     * Looks at one bucket for each word, and returns the number of {@code continuedIndexes}, which need another. Passes that
-     * load are short, so that their cache misses overlap, and the others have no loads, so that they are vectorized.
+     * Looks at one bucket for each word, and returns the number of {@code continuedIndexes}, which need another. Passes
+     * that load are short, so that their cache misses overlap, and the others have no loads, so that they are
+     * vectorized.
      */
     private int runAttempt(int attempt, long[] words, int count, int[] rows, ProbeScratch scratch) {
         int continuedCount = 0;
@@ -166,7 +168,10 @@ final class BucketTable implements WordTable {
         }
     }
 
-    /** Replaces each slot by its row plus one if it matches, and otherwise by 0 or, if the lookup continues, by the sign bit. */
+    /**
+     * Replaces each slot by its row plus one if it matches, and otherwise by 0 or, if the lookup continues, by the sign
+     * bit.
+     */
     private static void compareSlots(
             long[] hashes, long[] controls, int count, long attempt, int rowBits, long[] slots) {
         for (int index = 0; index < count; index++) {
@@ -191,7 +196,10 @@ final class BucketTable implements WordTable {
         return continuedCount;
     }
 
-    /** Loads the buckets that inserts are likely to visit. Inserts run one by one, so that batch sizes do not affect the table. */
+    /**
+     * Loads the buckets that inserts are likely to visit. Inserts run one by one, so that batch sizes do not affect the
+     * table.
+     */
     private void prefetchForInsert(long[] words, int start, int count, ProbeScratch scratch) {
         long[] pendingWords = scratch.pendingWords;
         System.arraycopy(words, start, pendingWords, 0, count);
@@ -273,7 +281,9 @@ final class BucketTable implements WordTable {
         return (lowestMatch * SLOT_OFFSETS) >>> 56;
     }
 
-    /** Returns the bit of the control word's last byte that a word sets when it overflows, and that its lookup checks. */
+    /**
+     * Returns the bit of the control word's last byte that a word sets when it overflows, and that its lookup checks.
+     */
     private static long getOverflowMask(long hash) {
         // 1 << (56 + three bits of the hash), without the variable shift that would prevent vectorization.
         return (0x5500000000000000L ^ (hash << 55 >> 63))

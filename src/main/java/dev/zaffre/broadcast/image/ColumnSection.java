@@ -62,7 +62,9 @@ public final class ColumnSection {
         };
     }
 
-    /** Returns the values of {@code rows}, valid until {@code scratch} is reused. Row 0 is readable in an empty image. */
+    /**
+     * Returns the values of {@code rows}, valid until {@code scratch} is reused. Row 0 is readable in an empty image.
+     */
     public Vector gather(int[] rows, int count, ScratchVector scratch) {
         Buffer values = scratch.prepareValues(count);
         valueReader.gatherValues(rows, count, values, scratch);

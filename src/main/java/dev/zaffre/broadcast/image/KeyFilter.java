@@ -7,8 +7,8 @@ import dev.zaffre.memory.NativeMemory;
 import java.util.stream.LongStream;
 
 /**
- * A Bloom filter of the key words of some rows of an index without duplicates. A word sets four bits of one 64-bit block, and
- * about 2% of other words pass. It is small enough to stay in the CPU cache, unlike the index.
+ * A Bloom filter of the key words of some rows of an index without duplicates. A word sets four bits of one 64-bit
+ * block, and about 2% of other words pass. It is small enough to stay in the CPU cache, unlike the index.
  */
 public final class KeyFilter {
     private static final int KEYS_PER_BLOCK = 5;

@@ -5,8 +5,8 @@ import dev.zaffre.memory.NativeMemory;
 import java.util.Objects;
 
 /**
- * Integers stored as differences from {@code base}, in {@code width} bytes each, from 0 to 8. Element 0 is readable even
- * if there are no elements.
+ * Integers stored as differences from {@code base}, in {@code width} bytes each, from 0 to 8. Element 0 is readable
+ * even if there are no elements.
  */
 record PackedArray(long address, int length, long base, int width, long mask) {
     /** Reserves space for {@code count} values from {@code minimum} to {@code maximum}. */

@@ -3,8 +3,8 @@ package dev.zaffre.broadcast.image;
 import dev.zaffre.memory.NativeMemory;
 
 /**
- * Loads cache lines ahead of the pass that uses them. Java has no prefetch instruction, and a load that misses occupies the
- * CPU's reorder window, so the number of overlapping misses depends on how few instructions the loop has.
+ * Loads cache lines ahead of the pass that uses them. Java has no prefetch instruction, and a load that misses occupies
+ * the CPU's reorder window, so the number of overlapping misses depends on how few instructions the loop has.
  */
 final class Prefetch {
     /** A smaller array stays in the L2 cache. */
@@ -25,7 +25,9 @@ final class Prefetch {
         consume(sum);
     }
 
-    /** Loads the first word of each of {@code count} strings, which are (address, length) pairs at {@code pairsAddress}. */
+    /**
+     * Loads the first word of each of {@code count} strings, which are (address, length) pairs at {@code pairsAddress}.
+     */
     static void loadStrings(long pairsAddress, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {

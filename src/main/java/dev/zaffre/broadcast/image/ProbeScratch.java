@@ -3,8 +3,8 @@ package dev.zaffre.broadcast.image;
 import java.util.stream.IntStream;
 
 /**
- * The intermediate results of the lookups of one batch. All the joins on a thread share them, so that they stay in the CPU cache
- * and a blocked task holds none.
+ * The intermediate results of the lookups of one batch. All the joins on a thread share them, so that they stay in the
+ * CPU cache and a blocked task holds none.
  */
 final class ProbeScratch {
     private static final ThreadLocal<ProbeScratch> CURRENT = ThreadLocal.withInitial(() -> new ProbeScratch(0));

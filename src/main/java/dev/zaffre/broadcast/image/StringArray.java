@@ -7,8 +7,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Concatenated strings. String {@code i} starts at {@code i * minLength + excessOffsets[i]}, so strings of one length need
- * no offsets, and locating them misses no cache.
+ * Concatenated strings. String {@code i} starts at {@code i * minLength + excessOffsets[i]}, so strings of one length
+ * need no offsets, and locating them misses no cache.
  */
 record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
     static StringArray read(SectionCursor cursor, int count) {

@@ -41,7 +41,9 @@ final class SymbolEncoder {
         }
     }
 
-    /** Each round compresses {@code sample}, and keeps the symbols and their concatenations that cover the most bytes. */
+    /**
+     * Each round compresses {@code sample}, and keeps the symbols and their concatenations that cover the most bytes.
+     */
     static SymbolEncoder train(List<Buffer> sample) {
         SymbolEncoder encoder = new SymbolEncoder(List.of());
         for (int round = 1; round <= TRAINING_ROUND_COUNT; round++) {

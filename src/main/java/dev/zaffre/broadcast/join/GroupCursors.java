@@ -19,7 +19,9 @@ final class GroupCursors {
         ends = new int[capacity];
     }
 
-    /** Starts a batch of {@code rowCount} rows, of which {@code matchCount} have a group, and returns its pair count. */
+    /**
+     * Starts a batch of {@code rowCount} rows, of which {@code matchCount} have a group, and returns its pair count.
+     */
     long reset(RowGroups groups, int rowCount, int[] probeRows, int[] firstRows, int matchCount) {
         probeRowCount = rowCount;
         completedRowCount = 0;
@@ -56,8 +58,8 @@ final class GroupCursors {
     }
 
     /**
-     * Stores an equal share of the next pairs of each row that is not {@code matched}, so that a search for any match stops
-     * early in a large group.
+     * Stores an equal share of the next pairs of each row that is not {@code matched}, so that a search for any match
+     * stops early in a large group.
      */
     int nextPairsOfUnmatchedRows(RowGroups groups, byte[] matched, int[] probeRows, int[] imageRows) {
         int pendingCount = 0;

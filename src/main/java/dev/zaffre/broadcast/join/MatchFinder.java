@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the pairs of a probe row and an image row that have equal keys and pass the build filter and the residual. An index
- * without duplicates gives all the pairs of a batch in one step.
+ * Finds the pairs of a probe row and an image row that have equal keys and pass the build filter and the residual. An
+ * index without duplicates gives all the pairs of a batch in one step.
  */
 final class MatchFinder {
     private final Image image;

@@ -118,8 +118,8 @@ public final class SelectionCache {
     }
 
     /**
-     * Returns the state of {@code filter}. {@code sectionIds} identify the contents of the image's columns, followed by its
-     * index. The state outlives its users only if the image is {@code shared}.
+     * Returns the state of {@code filter}. {@code sectionIds} identify the contents of the image's columns, followed by
+     * its index. The state outlives its users only if the image is {@code shared}.
      */
     public synchronized BuildFilter acquire(
             Expression filter, List<Type> imageTypes, List<?> sectionIds, boolean shared) {
