@@ -108,7 +108,7 @@ record SourceFile(Path path, DataFile file, ParquetFile parquet) {
                 ChunkDecoder.create(layout.columns().get(columnIndex), location, split.rowCount(), pages, null, memory);
         DecodedChunk chunk = null;
         while (chunk == null) {
-            chunk = decoder.decodePiece();
+            chunk = decoder.decodeNextPage();
         }
         return chunk.vector();
     }

@@ -17,6 +17,7 @@ import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
+import dev.zaffre.storage.replica.StorageMessages.FileCopies;
 import dev.zaffre.storage.replica.StorageMessages.FileCopy;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class TableWriter {
     private static final Pattern TABLE_NAME = Pattern.compile("[^/\\p{Cntrl}]{1,128}");
     private static final int MIN_DEFAULT_REPLICA_COUNT = 2;
     /** A lost worker ends a call earlier, by its connection. */
-    private static final Duration COPY_TIMEOUT = Duration.ofHours(1);
+    private static final Duration COPY_TIMEOUT = Duration.ofHours(12);
 
     private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(30);
 
@@ -166,17 +167,15 @@ final class TableWriter {
 
     private void copyFiles(Manifest manifest, List<Worker> workers, LongFunction<NodeAddress> getSource) {
         callWorkers(workers, worker -> {
-            for (Manifest.Entry entry : manifest.entries()) {
-                if (entry.workerIds().contains(worker.id())) {
-                    FileCopy copy = new FileCopy(
+            List<FileCopy> copies = manifest.entries().stream()
+                    .filter(entry -> entry.workerIds().contains(worker.id()))
+                    .map(entry -> new FileCopy(
                             entry.file().id(),
-                            List.of(getSource.apply(entry.file().id())));
-                    worker.connection()
-                            .call(StorageMessages.COPY_FILE, copy, COPY_TIMEOUT)
-                            .join();
-                }
-            }
-            return true;
+                            List.of(getSource.apply(entry.file().id()))))
+                    .toList();
+            return worker.connection()
+                    .call(StorageMessages.COPY_FILES, new FileCopies(copies), COPY_TIMEOUT)
+                    .join();
         });
     }
 

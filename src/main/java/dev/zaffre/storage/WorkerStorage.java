@@ -97,9 +97,9 @@ public final class WorkerStorage implements AutoCloseable {
         FileTransfer.registerHandler(transport, directory, executor);
         transport.registerHandler(StorageMessages.RECONCILE, (_, _, _) -> reconciler.requestRound());
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
-        handlers.register(StorageMessages.COPY_FILE, (_, copy) -> {
+        handlers.register(StorageMessages.COPY_FILES, (_, request) -> {
             reconciler.beginChange();
-            reconciler.copyFile(copy);
+            reconciler.copyFiles(request.copies());
             return Empty.INSTANCE;
         });
         handlers.register(StorageMessages.PULL_CATALOG, (coordinator, _) -> {

@@ -2,6 +2,7 @@ package dev.zaffre.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.zaffre.columnar.Batch;
@@ -12,12 +13,17 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ValueOrder;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.testing.RandomRows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -30,7 +36,7 @@ class SourceTableTest {
     private static final Path PARQUET_TESTING = Path.of("../shared/parquet-testing");
     private static final String EVERY_TYPE = """
             SELECT i % 3 = 0 AS flag, (i % 200 - 100)::TINYINT AS i8, (i % 256)::UTINYINT AS u8,
-                (i * 7 - 9000)::SMALLINT AS i16, (i * 21)::USMALLINT AS u16, (-i * 999)::INTEGER AS i32,
+                (i * 7 - 9000)::SMALLINT AS i16, (i * 21)::USMALLINT AS u16, (hash(i) % 4294967296 - 2147483648::HUGEINT)::INTEGER AS i32,
                 (4294967295 - i)::UINTEGER AS u32, hash(i) AS u64, (hash(i)::HUGEINT - 9223372036854775808)::BIGINT AS i64,
                 (i / 7)::FLOAT AS f32, CASE WHEN i % 50 = 0 THEN 'nan'::DOUBLE ELSE -i / 7 END AS f64,
                 (i / 8 - 100)::DECIMAL(9,3) AS d9, (i * -12345678.9)::DECIMAL(18,4) AS d18,
@@ -205,12 +211,43 @@ class SourceTableTest {
                 DuckDb.readRows("SELECT " + columns + " FROM '" + directory.resolve(fileName) + "'"));
         List<List<Object>> actual = RandomRows.toComparable(readRows(table));
 
+        assertStatisticsBoundTheValues(table);
         assertThat(actual).hasSameSizeAs(expected);
         for (int row = 0; row < expected.size(); row++) {
             if (!actual.get(row).equals(expected.get(row))) {
                 assertThat(actual.get(row)).as("row %d", row).isEqualTo(expected.get(row));
             }
         }
+    }
+
+    private static void assertStatisticsBoundTheValues(SourceTable table) {
+        Manifest.Entry entry = table.createManifest().entries().getFirst();
+        Iterator<List<Object>> rows = readRows(table).iterator();
+        List<Column> columns = table.getColumns();
+        for (int split = 0; split < entry.splitRowCounts().size(); split++) {
+            for (int row = 0; row < entry.splitRowCounts().get(split); row++) {
+                List<Object> values = rows.next();
+                for (int index = 0; index < columns.size(); index++) {
+                    Column column = columns.get(index);
+                    ChunkStatistics statistics =
+                            entry.statistics().get(column.name()).get(split);
+                    if (!isPossible(values.get(index), column.type(), statistics)) {
+                        fail("%s excludes %s of %s", statistics, values.get(index), column);
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isPossible(Object value, Type type, ChunkStatistics statistics) {
+        if (value == null) {
+            return statistics.mayHaveNulls();
+        }
+        Object minimum = new Literal(ChunkStatistics.getBoundType(type), statistics.minimum()).getValue();
+        Object maximum = new Literal(ChunkStatistics.getBoundType(type), statistics.maximum()).getValue();
+        return statistics.mayHaveValues()
+                && (minimum == null || ValueOrder.compare(minimum, value) <= 0)
+                && (maximum == null || ValueOrder.compare(maximum, value) >= 0);
     }
 
     private static List<List<Object>> readRows(SourceTable table) {

@@ -52,6 +52,7 @@ public record DataFile(long id, String name, long size, int[] blockChecksums) {
     /** Returns the error for a file that cannot be read or decoded. A cause with an error code keeps it. */
     public static ZaffreException createReadError(String fileName, Throwable cause) {
         ErrorCode code = cause instanceof ZaffreException categorized ? categorized.getCode() : ErrorCode.DATA_CORRUPT;
+
         boolean hasOwnMessage = cause instanceof ZaffreException || cause.getClass() == IOException.class;
         return new ZaffreException(
                 code, "Cannot read file " + fileName + ": " + (hasOwnMessage ? cause.getMessage() : cause), cause);

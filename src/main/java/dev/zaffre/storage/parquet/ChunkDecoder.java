@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes one column of one split into an off-heap vector, a piece at a time. Not thread-safe. */
+/** Decodes one column of one split into an off-heap vector, a page at a time. Not thread-safe. */
 public interface ChunkDecoder {
     /**
-     * Returns a decoder of the pages at {@code location}. Nothing is decoded or allocated before the first piece.
+     * Returns a decoder of the pages at {@code location}. Nothing is decoded or allocated before the first page.
      *
      * @param dictionary receives the strings of a dictionary-encoded chunk; the vector is flat if they do not fit
      * @param memory owns the vector, whose buffers the caller may free
@@ -24,9 +24,9 @@ public interface ChunkDecoder {
         return new PageDecoder(column, location, rowCount, pages, dictionary, memory);
     }
 
-    /** Decodes some thousand rows, and returns the chunk once it is complete. */
+    /** Decodes one page, and returns the chunk once it is complete. */
     @Nullable
-    DecodedChunk decodePiece() throws IOException;
+    DecodedChunk decodeNextPage() throws IOException;
 
     /** The bytes of the two ranges of a {@link ChunkLocation}. */
     record Pages(MemorySegment dictionaryPage, MemorySegment dataPages) {}

@@ -14,12 +14,20 @@ import org.apache.parquet.format.Util;
 /** One compressed page, which occupies {@code offset} to {@code endOffset} of the bytes that it was read from. */
 @SuppressWarnings("NullAway") // Every Thrift getter is nullable; a missing field is reported as a corrupt file.
 record Page(PageHeader header, MemorySegment body, long offset, long endOffset) {
+    /** A page is decompressed on the heap. */
+    private static final int MAX_SIZE = 256 << 20;
+
     /** Reads the page at {@code offset}, and verifies its CRC if it has one. */
     static Page read(MemorySegment bytes, long offset) throws IOException {
         SegmentInputStream input = new SegmentInputStream(bytes, offset);
         PageHeader header = Util.readPageHeader(input);
         int size = header.getCompressed_page_size();
-        if (size < 0 || size > bytes.byteSize() - input.offset || header.getUncompressed_page_size() < 0) {
+        int uncompressedSize = header.getUncompressed_page_size();
+        if (uncompressedSize < 0 || uncompressedSize > MAX_SIZE) {
+            throw new IOException("the page at offset %d has %d bytes; the limit is %d"
+                    .formatted(offset, uncompressedSize, MAX_SIZE));
+        }
+        if (size < 0 || size > bytes.byteSize() - input.offset) {
             throw new IOException("the page at offset " + offset + " has the invalid size " + size);
         }
         MemorySegment body = bytes.asSlice(input.offset, size);

@@ -19,10 +19,13 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ChunkDecoder} on the value decoders of trino-parquet. */
+/**
+ * The {@link ChunkDecoder} on the value decoders of trino-parquet. It keeps nothing large on the heap between pages,
+ * because thousands of tasks may be in the middle of a chunk.
+ */
 final class PageDecoder implements ChunkDecoder {
-    /** The temporary arrays of a piece stay in the L2 cache. */
-    private static final int PIECE_ROW_COUNT = 4096;
+    /** The temporary arrays of a run of rows stay in the L2 cache. */
+    private static final int RUN_ROW_COUNT = 4096;
 
     private final ParquetColumn column;
     private final ChunkLocation location;
@@ -30,28 +33,18 @@ final class PageDecoder implements ChunkDecoder {
     private final Pages pages;
     private final MemoryContext memory;
     private final MemoryContext stringMemory;
-    private final PageDecompressor decompressor;
+    private final CompressionCodec codec;
     private final WordReaders readers;
-    private final long[] validityBits = new long[PIECE_ROW_COUNT / Long.SIZE];
 
     private @Nullable Dictionary dictionary;
     private int wordCount;
-    private long[] dictionaryEntries = {};
-    private long[] words = {};
+    private Buffer dictionaryEntries = Buffer.EMPTY;
     private Buffer values = Buffer.EMPTY;
     private @Nullable Buffer nulls;
-    private int nextRow;
     private long minimum = Long.MAX_VALUE;
     private long maximum = Long.MIN_VALUE;
-
+    private int nextRow;
     private long nextPageOffset;
-    /** Absent for a required column. */
-    private @Nullable FlatDefinitionLevelDecoder levels;
-
-    private int remainingPageRowCount;
-    private @Nullable Page page;
-    private @Nullable Slice pageValues;
-    private @Nullable WordReader pageReader;
 
     PageDecoder(
             ParquetColumn column,
@@ -64,45 +57,99 @@ final class PageDecoder implements ChunkDecoder {
         this.location = location;
         this.rowCount = rowCount;
         this.pages = pages;
-        this.dictionary = location.dictionaryEncoded() ? dictionary : null;
+        this.dictionary = location.dictionaryEncoded() && pages.dictionaryPage().byteSize() > 0 ? dictionary : null;
         this.memory = memory;
         wordCount = column.type().getLayout().getWordCount();
-        decompressor = new PageDecompressor(requireNonNull(CompressionCodec.findByValue(location.codec())));
+        codec = requireNonNull(CompressionCodec.findByValue(location.codec()));
         stringMemory = memory.createChild();
         readers = new WordReaders(column, new ByteArena(stringMemory));
     }
 
     @Override
-    public @Nullable DecodedChunk decodePiece() throws IOException {
-        if (nextRow == 0) {
-            start();
+    public @Nullable DecodedChunk decodeNextPage() throws IOException {
+        if (values.size() == 0) {
+            if (pages.dictionaryPage().byteSize() > 0) {
+                decodeDictionaryPage(Page.read(pages.dictionaryPage(), 0));
+            }
+            values = memory.allocate(8L * wordCount * rowCount);
+            return null;
         }
-        while (remainingPageRowCount == 0) {
-            openNextPage();
+        Page page = Page.read(pages.dataPages(), nextPageOffset);
+        if (page.getRowCount() > 0) {
+            decodeDataPage(page, nextPageOffset == 0 ? location.skippedRowCount() : 0);
         }
-        int count = Math.min(PIECE_ROW_COUNT, Math.min(remainingPageRowCount, rowCount - nextRow));
-        Arrays.fill(validityBits, 0);
-        int valueCount = levels == null ? count : levels.readNext(validityBits, 0, count);
-        if (valueCount > 0) {
-            getPageReader().read(words, valueCount);
-            extendBounds(valueCount);
-        }
-        if (valueCount < count) {
-            insertNulls(valueCount, count);
-        }
-        MemorySegment.copy(
-                words, 0, values.asSegment(), JAVA_LONG_UNALIGNED, 8L * wordCount * nextRow, wordCount * count);
-        nextRow += count;
-        remainingPageRowCount -= count;
+        nextPageOffset = page.endOffset();
         if (nextRow < rowCount) {
             return null;
         }
+        memory.free(dictionaryEntries);
         Vector vector = new Vector(column.type(), values, nulls, dictionary);
         boolean hasNullCode = dictionary != null && nulls != null;
         return new DecodedChunk(vector, hasNullCode ? 0 : minimum, hasNullCode ? Math.max(0, maximum) : maximum);
     }
 
-    private void extendBounds(int valueCount) {
+    private void decodeDictionaryPage(Page page) throws IOException {
+        Slice data = PageDecompressor.decompress(page, codec);
+        int entryCount = page.getDictionaryEntryCount();
+        if (entryCount < 0 || entryCount > data.length() + 1) {
+            throw new IOException("a dictionary page of " + data.length() + " bytes states " + entryCount + " values");
+        }
+        dictionaryEntries = memory.allocate(8L * wordCount * entryCount);
+        WordReader reader = readers.createReader(Encoding.PLAIN, data);
+        long[] words = new long[wordCount * Math.min(entryCount, RUN_ROW_COUNT)];
+        for (int index = 0; index < entryCount; index += RUN_ROW_COUNT) {
+            int count = Math.min(RUN_ROW_COUNT, entryCount - index);
+            reader.read(words, count);
+            storeWords(words, count, dictionaryEntries, index);
+        }
+        if (dictionary != null) {
+            replaceEntriesByCodes(dictionary, entryCount);
+        }
+    }
+
+    /** Leaves the entries, and so the chunk, flat if {@code target} overflows. */
+    private void replaceEntriesByCodes(Dictionary target, int entryCount) {
+        Buffer codes = memory.allocate(8L * entryCount);
+        for (long index = 0; index < entryCount; index++) {
+            int code =
+                    target.intern(dictionaryEntries.getLong(2 * index), (int) dictionaryEntries.getLong(2 * index + 1));
+            if (code == Dictionary.FULL) {
+                memory.free(codes);
+                dictionary = null;
+                return;
+            }
+            codes.setLong(index, code);
+        }
+        memory.free(dictionaryEntries);
+        stringMemory.close();
+        dictionaryEntries = codes;
+        wordCount = 1;
+    }
+
+    private void decodeDataPage(Page page, int skippedRowCount) throws IOException {
+        DataPage content = new DataPage(page, PageDecompressor.decompress(page, codec));
+        content.skipRows(skippedRowCount);
+        int endRow = nextRow + Math.min(page.getRowCount() - skippedRowCount, rowCount - nextRow);
+        long[] words = new long[wordCount * Math.min(endRow - nextRow, RUN_ROW_COUNT)];
+        long[] validityBits = new long[RUN_ROW_COUNT / Long.SIZE];
+        while (nextRow < endRow) {
+            int count = Math.min(RUN_ROW_COUNT, endRow - nextRow);
+            int valueCount = content.readRows(words, validityBits, count);
+            extendBounds(words, valueCount);
+            if (valueCount < count) {
+                insertNulls(words, validityBits, valueCount, count);
+            }
+            storeWords(words, count, values, nextRow);
+            nextRow += count;
+        }
+    }
+
+    private void storeWords(long[] words, int count, Buffer target, int firstRow) {
+        MemorySegment.copy(
+                words, 0, target.asSegment(), JAVA_LONG_UNALIGNED, 8L * wordCount * firstRow, wordCount * count);
+    }
+
+    private void extendBounds(long[] words, int valueCount) {
         long low = minimum;
         long high = maximum;
         for (int index = 0; index < valueCount; index++) {
@@ -113,109 +160,86 @@ final class PageDecoder implements ChunkDecoder {
         maximum = high;
     }
 
-    private void start() throws IOException {
-        if (pages.dictionaryPage().byteSize() > 0) {
-            readDictionaryPage();
-        }
-        if (dictionary != null && !replaceEntriesByCodes(dictionary)) {
-            dictionary = null;
-        }
-        words = new long[wordCount * Math.min(rowCount, PIECE_ROW_COUNT)];
-        values = memory.allocate(8L * wordCount * rowCount);
-        if (location.skippedRowCount() > 0) {
-            openNextPage();
-            int valueCount = levels == null ? location.skippedRowCount() : levels.skip(location.skippedRowCount());
-            if (valueCount > 0) {
-                getPageReader().skip(valueCount);
-            }
-            remainingPageRowCount -= location.skippedRowCount();
-        }
-    }
-
-    private void readDictionaryPage() throws IOException {
-        Page dictionaryPage = Page.read(pages.dictionaryPage(), 0);
-        Slice data = decompressor.decompress(dictionaryPage);
-        int entryCount = dictionaryPage.getDictionaryEntryCount();
-        if (entryCount > data.length() + 1) {
-            throw new IOException("a dictionary page of " + data.length() + " bytes states " + entryCount + " values");
-        }
-        dictionaryEntries = new long[wordCount * entryCount];
-        if (entryCount > 0) {
-            readers.createReader(Encoding.PLAIN, data).read(dictionaryEntries, entryCount);
-        }
-    }
-
-    private boolean replaceEntriesByCodes(Dictionary target) {
-        long[] codes = new long[dictionaryEntries.length / 2];
-        for (int index = 0; index < codes.length; index++) {
-            codes[index] = target.intern(dictionaryEntries[2 * index], (int) dictionaryEntries[2 * index + 1]);
-            if (codes[index] == Dictionary.FULL) {
-                return false;
-            }
-        }
-        dictionaryEntries = codes;
-        wordCount = 1;
-        stringMemory.close();
-        return true;
-    }
-
-    private void openNextPage() throws IOException {
-        Page nextPage = Page.read(pages.dataPages(), nextPageOffset);
-        nextPageOffset = nextPage.endOffset();
-        remainingPageRowCount = nextPage.getRowCount();
-        if (remainingPageRowCount == 0) {
-            return;
-        }
-        Slice data = decompressor.decompress(nextPage);
-        int levelsOffset = nextPage.getRepetitionLevelsSize();
-        int levelsLength = nextPage.getDefinitionLevelsSize();
-        if (!nextPage.isVersion2() && column.optional()) {
-            nextPage.checkLevelEncoding();
-            levelsOffset = Integer.BYTES;
-            levelsLength = data.getInt(0);
-        }
-        if (column.optional()) {
-            levels = FlatDefinitionLevelDecoder.getFlatDefinitionLevelDecoder(1, WordReaders.VECTORIZED);
-            levels.init(data.slice(levelsOffset, levelsLength));
-        }
-        page = nextPage;
-        pageValues = data.slice(levelsOffset + levelsLength, data.length() - levelsOffset - levelsLength);
-        pageReader = null;
-    }
-
-    /** Creates the reader on first use, because a page of NULLs may lack even the header of its values. */
-    private WordReader getPageReader() {
-        if (pageReader == null) {
-            Slice data = requireNonNull(pageValues);
-            pageReader = requireNonNull(page).isDictionaryEncoded()
-                    ? readers.createDictionaryReader(data, dictionaryEntries, wordCount)
-                    : readers.createReader(page.getEncoding(), data);
-        }
-        return pageReader;
-    }
-
-    private void insertNulls(int valueCount, int count) {
+    private void insertNulls(long[] words, long[] validityBits, int valueCount, int count) {
         if (nulls == null) {
             nulls = memory.allocateZeroed(rowCount);
         }
-        Buffer pieceNulls = nulls.slice(nextRow, count);
-        for (int row = 0; row < count; row++) {
-            pieceNulls.setByte(row, (byte) (~validityBits[row >> 6] >>> row & 1));
-        }
+        storeNullFlags(validityBits, count, nulls.slice(nextRow, count));
         boolean isFlatString = column.type().getLayout() == Layout.STRING && dictionary == null;
         for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-            spreadWords(wordIndex, isFlatString && wordIndex == 0 ? Strings.EMPTY_ADDRESS : 0, valueCount, count);
+            long nullWord = isFlatString && wordIndex == 0 ? Strings.EMPTY_ADDRESS : 0;
+            spreadWords(words, validityBits, wordIndex, nullWord, valueCount, count);
+        }
+    }
+
+    private static void storeNullFlags(long[] validityBits, int count, Buffer target) {
+        for (int row = 0; row < count; row++) {
+            target.setByte(row, (byte) (~validityBits[row >> 6] >>> row & 1));
         }
     }
 
     /** Moves one word of each value to the value's row, in place and without branches. */
-    private void spreadWords(int wordIndex, long nullWord, int valueCount, int count) {
+    private void spreadWords(
+            long[] words, long[] validityBits, int wordIndex, long nullWord, int valueCount, int count) {
         int valueIndex = valueCount;
         for (int row = count - 1; row >= 0; row--) {
             long validMask = -(validityBits[row >> 6] >>> row & 1);
             valueIndex += (int) validMask;
             words[row * wordCount + wordIndex] =
                     (words[valueIndex * wordCount + wordIndex] & validMask) | (nullWord & ~validMask);
+        }
+    }
+
+    /** The definition levels and the values of one decompressed page. */
+    private final class DataPage {
+        private final Page page;
+        private final Slice encodedValues;
+        /** Absent for a required column. */
+        private @Nullable FlatDefinitionLevelDecoder levels;
+
+        private @Nullable WordReader reader;
+
+        DataPage(Page page, Slice data) throws IOException {
+            this.page = page;
+            int levelsOffset = page.getRepetitionLevelsSize();
+            int levelsSize = page.getDefinitionLevelsSize();
+            if (column.optional()) {
+                if (!page.isVersion2()) {
+                    page.checkLevelEncoding();
+                    levelsOffset = Integer.BYTES;
+                    levelsSize = data.getInt(0);
+                }
+                levels = FlatDefinitionLevelDecoder.getFlatDefinitionLevelDecoder(1, WordReaders.VECTORIZED);
+                levels.init(data.slice(levelsOffset, levelsSize));
+            }
+            encodedValues = data.slice(levelsOffset + levelsSize, data.length() - levelsOffset - levelsSize);
+        }
+
+        void skipRows(int count) {
+            int valueCount = levels == null ? count : levels.skip(count);
+            if (valueCount > 0) {
+                getReader().skip(valueCount);
+            }
+        }
+
+        /** Reads the values that are not NULL and returns their number. The bits are valid if that is below {@code count}. */
+        int readRows(long[] words, long[] validityBits, int count) {
+            Arrays.fill(validityBits, 0);
+            int valueCount = levels == null ? count : levels.readNext(validityBits, 0, count);
+            if (valueCount > 0) {
+                getReader().read(words, valueCount);
+            }
+            return valueCount;
+        }
+
+        /** Creates the reader on first use, because a page of NULLs may lack even the header of its values. */
+        private WordReader getReader() {
+            if (reader == null) {
+                reader = page.isDictionaryEncoded()
+                        ? readers.createDictionaryReader(encodedValues, dictionaryEntries, wordCount)
+                        : readers.createReader(page.getEncoding(), encodedValues);
+            }
+            return reader;
         }
     }
 }

@@ -15,30 +15,26 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import org.apache.parquet.format.CompressionCodec;
 
-/** Decompresses the pages of one chunk into one heap buffer, because the value decoders read from the heap. */
+/** Decompresses pages into a heap buffer of the calling thread, because the value decoders read from the heap. */
 final class PageDecompressor {
     /** The bit unpackers read whole words beyond the last value. */
     private static final int PADDING = 64;
 
-    private final CompressionCodec codec;
-    private byte[] buffer = new byte[0];
+    private static final int MAX_RETAINED_SIZE = 4 << 20;
+    private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[0]);
 
-    PageDecompressor(CompressionCodec codec) {
-        this.codec = codec;
-    }
+    private PageDecompressor() {}
 
-    /** Returns the uncompressed body of {@code page}, which is valid until the next call. */
-    Slice decompress(Page page) throws IOException {
+    /** Returns the uncompressed body of {@code page}, which is valid until this thread's next call. */
+    static Slice decompress(Page page, CompressionCodec codec) throws IOException {
         int size = page.header().getUncompressed_page_size();
-        if (buffer.length - PADDING < size) {
-            buffer = new byte[Math.addExact(size, PADDING)];
-        }
-        long storedSize = getStoredSize(page);
+        byte[] buffer = getBuffer(size + PADDING);
+        long storedSize = getStoredSize(page, codec);
         MemorySegment target = MemorySegment.ofArray(buffer).asSlice(0, size);
         target.copyFrom(page.body().asSlice(0, storedSize));
         long actualSize = storedSize;
         if (storedSize < size) {
-            actualSize += decompress(page.body().asSlice(storedSize), target.asSlice(storedSize));
+            actualSize += decompress(codec, page.body().asSlice(storedSize), target.asSlice(storedSize));
         }
         if (actualSize != size) {
             throw new IOException("a page has " + actualSize + " bytes, but its header states " + size);
@@ -46,14 +42,25 @@ final class PageDecompressor {
         return Slices.wrappedBuffer(buffer, 0, size);
     }
 
+    private static byte[] getBuffer(int size) {
+        if (size > MAX_RETAINED_SIZE) {
+            return new byte[size];
+        }
+        if (BUFFER.get().length < size) {
+            BUFFER.set(new byte[size]);
+        }
+        return BUFFER.get();
+    }
+
     /** Returns the bytes at the start of the page that are not compressed. */
-    private long getStoredSize(Page page) {
+    private static long getStoredSize(Page page, CompressionCodec codec) {
         return codec != CompressionCodec.UNCOMPRESSED && page.isCompressed()
                 ? (long) page.getRepetitionLevelsSize() + page.getDefinitionLevelsSize()
                 : page.body().byteSize();
     }
 
-    private int decompress(MemorySegment source, MemorySegment target) throws IOException {
+    private static int decompress(CompressionCodec codec, MemorySegment source, MemorySegment target)
+            throws IOException {
         return switch (codec) {
             case SNAPPY -> SnappyDecompressor.create().decompress(source, target);
             case ZSTD -> ZstdDecompressor.create().decompress(source, target);

@@ -46,7 +46,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<L
                 allFields.stream().filter(field -> field.column() != null).toList();
         List<ParquetColumn> columns =
                 fields.stream().map(field -> requireNonNull(field.column())).toList();
-        StatisticsConverter converter = new StatisticsConverter(memory);
+        StatisticsConverter converter = new StatisticsConverter(footer.getCreated_by(), memory);
         List<SplitLayout> splits = new ArrayList<>();
         List<List<ChunkStatistics>> statistics = new ArrayList<>();
         for (RowGroup rowGroup : footer.getRow_groups()) {

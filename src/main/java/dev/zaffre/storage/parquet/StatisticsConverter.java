@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class StatisticsConverter {
     private static final int MAX_STRING_BOUND_LENGTH = 48;
 
+    /** Arrow before 4.0, which has its own name for the writer, misorders negative decimals (PARQUET-1655). */
+    private final boolean hasInvalidDecimalBounds;
+
     private final ByteArena stringBytes;
     private final Buffer value;
 
-    StatisticsConverter(MemoryContext memory) {
+    StatisticsConverter(@Nullable String createdBy, MemoryContext memory) {
+        hasInvalidDecimalBounds = createdBy != null && createdBy.startsWith("parquet-cpp version");
         stringBytes = new ByteArena(memory);
         value = memory.allocate(16);
     }
@@ -38,7 +42,10 @@ final class StatisticsConverter {
         boolean useDeprecated = !statistics.isSetMin_value() && hasSignedOrder(column.format());
         byte[] minimum = useDeprecated ? statistics.getMin() : statistics.getMin_value();
         byte[] maximum = useDeprecated ? statistics.getMax() : statistics.getMax_value();
-        if (minimum == null || maximum == null || column.format() == Format.TIMESTAMP_INT96) {
+        if (minimum == null
+                || maximum == null
+                || column.format() == Format.TIMESTAMP_INT96
+                || (hasInvalidDecimalBounds && column.format() == Format.BIG_ENDIAN_DECIMAL)) {
             return new ChunkStatistics(null, null, mayHaveNulls, mayHaveValues);
         }
         if (column.format() == Format.BYTES) {

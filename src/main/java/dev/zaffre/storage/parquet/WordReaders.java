@@ -1,6 +1,7 @@
 package dev.zaffre.storage.parquet;
 
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.storage.parquet.ParquetColumn.Format;
@@ -56,7 +57,8 @@ final class WordReaders {
                 new Reader<>(
                         decoders.getBooleanDecoder(encoding), data, (_, count) -> new byte[count], WordReaders::widen);
             case INT32, UNSIGNED_INT32, FLOAT ->
-                new Reader<>(
+// DuckDB writes deltas of up to 33 bits, which the decoder of ints rejects.
+encoding == ParquetEncoding.DELTA_BINARY_PACKED ? new Reader<>(decoders.getLongDecoder(encoding), data, (words, _) -> words, this::truncateToInts) : new Reader<>(
                         decoders.getInt32Decoder(encoding), data, (_, count) -> getIntBuffer(count), this::convertInts);
             case INT64, UNSIGNED_INT64, TIMESTAMP_MILLIS, TIMESTAMP_NANOS ->
                 new Reader<>(decoders.getLongDecoder(encoding), data, (words, _) -> words, this::convertLongs);
@@ -72,7 +74,7 @@ final class WordReaders {
     }
 
     /** Returns a reader of indexes into {@code entries}, each of which has {@code wordCount} words. */
-    WordReader createDictionaryReader(Slice data, long[] entries, int wordCount) {
+    WordReader createDictionaryReader(Slice data, Buffer entries, int wordCount) {
         return new Reader<>(
                 new RleBitPackingHybridDecoder(data.getByte(0), VECTORIZED),
                 data.slice(1, data.length() - 1),
@@ -93,17 +95,16 @@ final class WordReaders {
         return intBuffer;
     }
 
-    private static void gatherWords(long[] entries, int[] indexes, long[] words, int count) {
+    private static void gatherWords(Buffer entries, int[] indexes, long[] words, int count) {
         for (int row = 0; row < count; row++) {
-            words[row] = entries[indexes[row]];
+            words[row] = entries.getLong(indexes[row]);
         }
     }
 
-    private static void gatherWordPairs(long[] entries, int[] indexes, long[] words, int count) {
+    private static void gatherWordPairs(Buffer entries, int[] indexes, long[] words, int count) {
         for (int row = 0; row < count; row++) {
-            int entryWord = Math.multiplyExact(2, indexes[row]);
-            words[2 * row] = entries[entryWord];
-            words[2 * row + 1] = entries[entryWord + 1];
+            words[2 * row] = entries.getLong(2L * indexes[row]);
+            words[2 * row + 1] = entries.getLong(2L * indexes[row] + 1);
         }
     }
 
@@ -137,7 +138,12 @@ final class WordReaders {
         }
     }
 
-    /** {@code values} and {@code words} are one array. */
+    private void truncateToInts(long[] values, long[] words, int count) {
+int[] ints = getIntBuffer(count);
+for (int index = 0; index < count; index++) { ints[index] = (int) values[index]; }
+convertInts(ints, words, count); }
+
+/** {@code values} and {@code words} are one array. */
     private void convertLongs(long[] values, long[] words, int count) {
         switch (column.format()) {
             case UNSIGNED_INT64 -> {

@@ -93,10 +93,10 @@ public final class Reconciler {
         changeCount++;
     }
 
-    /** Blocks until the file is stored durably, and the coordinators that respond know it. */
-    public void copyFile(FileCopy copy) throws IOException {
-        if (!files.restoreFromDisk(copy.fileId())) {
-            downloadFile(copy);
+    /** Blocks until the files are stored durably, and the coordinators that respond know it. */
+    public void copyFiles(List<FileCopy> copies) throws IOException {
+        for (FileCopy copy : copies) {
+            copyFile(copy);
         }
         reporter.reportToAll();
     }
@@ -171,21 +171,30 @@ public final class Reconciler {
                 .flatMap(instruction -> instruction.missingFiles().stream())
                 .forEach(copy -> copies.merge(
                         copy.fileId(), copy, (first, _) -> first.sources().isEmpty() ? copy : first));
-        boolean isComplete = true;
+        int copiedCount = 0;
         for (FileCopy copy : copies.values()) {
             try {
                 copyFile(copy);
+                // Each report lists every file, so reports become rarer as the copying goes on.
+                if (Integer.bitCount(++copiedCount) == 1) {
+                    reporter.reportToAll();
+                }
             } catch (IOException e) {
-                isComplete = false;
                 if (!copy.sources().isEmpty()) {
                     LOGGER.warn("Cannot restore a file: {}", e.getMessage());
                 }
             }
         }
-        return isComplete;
+        if (copiedCount > 0) {
+            reporter.reportToAll();
+        }
+        return copiedCount == copies.size();
     }
 
-    private void downloadFile(FileCopy copy) throws IOException {
+    private void copyFile(FileCopy copy) throws IOException {
+        if (files.restoreFromDisk(copy.fileId())) {
+            return;
+        }
         List<String> failures = new ArrayList<>();
         for (NodeAddress source : copy.sources()) {
             try {

@@ -15,9 +15,9 @@ public final class StorageMessages {
             new RequestType<>("storage.report", Report.class, Instructions.class);
     /** To a worker: report again soon. */
     public static final MessageType<Empty> RECONCILE = new MessageType<>("storage.reconcile", Empty.class);
-    /** To a worker: store this file durably, and report it. */
-    public static final RequestType<FileCopy, Empty> COPY_FILE =
-            new RequestType<>("storage.copy_file", FileCopy.class, Empty.class);
+    /** To a worker: store these files durably, and report them. */
+    public static final RequestType<FileCopies, Empty> COPY_FILES =
+            new RequestType<>("storage.copy_files", FileCopies.class, Empty.class);
     /** To a worker: store the files of a directory on its own machine. The response lists them. */
     public static final RequestType<DirectoryImport, Manifest> IMPORT_DIRECTORY =
             new RequestType<>("storage.import_directory", DirectoryImport.class, Manifest.class);
@@ -49,6 +49,9 @@ public final class StorageMessages {
 
     /** A file, and the nodes that have it. */
     public record FileCopy(long fileId, List<NodeAddress> sources) {}
+
+    /** The files that a table change assigns to one worker. */
+    public record FileCopies(List<FileCopy> copies) {}
 
     /** The files below {@code directory}, as a part of a table. */
     public record DirectoryImport(String tableName, String directory) {}

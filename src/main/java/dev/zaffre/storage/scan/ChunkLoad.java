@@ -86,7 +86,7 @@ final class ChunkLoad {
             if (chunk == null && failure == null) {
                 action.run();
             }
-        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        } catch (IOException | RuntimeException e) {
             failure = DataFile.createReadError(split.file().getFile().name(), e);
         } finally {
             requireNonNull(activity.getAndSet(null)).complete(null);
@@ -112,7 +112,7 @@ final class ChunkLoad {
         long deadline = System.nanoTime() + STEP_NANOS;
         DecodedChunk decoded;
         do {
-            decoded = requireNonNull(decoder).decodePiece();
+            decoded = requireNonNull(decoder).decodeNextPage();
         } while (decoded == null && System.nanoTime() - deadline < 0);
         if (decoded != null) {
             decoder = null;
