@@ -57,9 +57,15 @@ final class WordReaders {
                 new Reader<>(
                         decoders.getBooleanDecoder(encoding), data, (_, count) -> new byte[count], WordReaders::widen);
             case INT32, UNSIGNED_INT32, FLOAT ->
-// DuckDB writes deltas of up to 33 bits, which the decoder of ints rejects.
-encoding == ParquetEncoding.DELTA_BINARY_PACKED ? new Reader<>(decoders.getLongDecoder(encoding), data, (words, _) -> words, this::truncateToInts) : new Reader<>(
-                        decoders.getInt32Decoder(encoding), data, (_, count) -> getIntBuffer(count), this::convertInts);
+                // DuckDB writes deltas of up to 33 bits, which the decoder of ints rejects.
+                encoding == ParquetEncoding.DELTA_BINARY_PACKED
+                        ? new Reader<>(
+                                decoders.getLongDecoder(encoding), data, (words, _) -> words, this::truncateToInts)
+                        : new Reader<>(
+                                decoders.getInt32Decoder(encoding),
+                                data,
+                                (_, count) -> getIntBuffer(count),
+                                this::convertInts);
             case INT64, UNSIGNED_INT64, TIMESTAMP_MILLIS, TIMESTAMP_NANOS ->
                 new Reader<>(decoders.getLongDecoder(encoding), data, (words, _) -> words, this::convertLongs);
             case TIMESTAMP_INT96, FLOAT16, BIG_ENDIAN_DECIMAL, BYTES ->
@@ -139,11 +145,14 @@ encoding == ParquetEncoding.DELTA_BINARY_PACKED ? new Reader<>(decoders.getLongD
     }
 
     private void truncateToInts(long[] values, long[] words, int count) {
-int[] ints = getIntBuffer(count);
-for (int index = 0; index < count; index++) { ints[index] = (int) values[index]; }
-convertInts(ints, words, count); }
+        int[] ints = getIntBuffer(count);
+        for (int index = 0; index < count; index++) {
+            ints[index] = (int) values[index];
+        }
+        convertInts(ints, words, count);
+    }
 
-/** {@code values} and {@code words} are one array. */
+    /** {@code values} and {@code words} are one array. */
     private void convertLongs(long[] values, long[] words, int count) {
         switch (column.format()) {
             case UNSIGNED_INT64 -> {
