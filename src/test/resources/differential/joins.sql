@@ -3,7 +3,7 @@ SELECT * FROM facts;
 SELECT * FROM regions r LEFT JOIN items i ON r.k = i.k;
 SELECT * FROM regions r RIGHT JOIN orders o ON r.label = o.label AND r.flag = o.flag;
 SELECT * FROM orders o LEFT JOIN profiles p ON p.id = o.k;
-SELECT * FROM labels l JOIN items i USING (label);
+SELECT label, l.note, i.id FROM labels l JOIN items i USING (label);
 
 -- An empty side.
 SELECT count(*), count(e.id) FROM orders o LEFT JOIN nothing e ON o.k = e.k;

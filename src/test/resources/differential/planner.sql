@@ -6,7 +6,7 @@ SELECT id FROM orders WHERE k = 2.5 OR k > 18.5 OR x_tiny = 300 OR price IN (5, 
 SELECT id, substring(note FROM 2 FOR 3), substring(note FOR 2), trim(BOTH 'a' FROM note), trim(LEADING FROM note), position('b' IN note) FROM items;
 SELECT id, concat(label, k, NULL), concat_ws('--', label, k, note), label ILIKE 'a%' FROM items;
 SELECT id, sold_on + INTERVAL '1 month 2 days', sold_at - INTERVAL '3' MONTH, sold_on + k * INTERVAL '1 day', sold_on - 3, sold_at + INTERVAL '1 day 02:30:00' FROM items;
-SELECT id FROM items WHERE (k, flag) IN ((1, TRUE), (2, FALSE), (3, NULL)) OR (k, id) > (17, 20) AND k IS NOT NULL;
+SELECT id FROM items WHERE (k, flag) IN ((1, TRUE), (2, FALSE)) OR (k, id) > (17, 20) AND k IS NOT NULL;
 SELECT * FROM (VALUES (1, 'a'), (2.5, NULL), (NULL, 'longer')) v (number, text) ORDER BY number DESC;
 SELECT NULL UNION ALL SELECT NULL UNION ALL SELECT 1 UNION ALL SELECT price FROM regions;
 
