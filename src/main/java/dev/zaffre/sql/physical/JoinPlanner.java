@@ -73,7 +73,7 @@ final class JoinPlanner {
         List<ColumnReference> layout = probe.rows().layout();
         return probe.rows()
                 .append(
-                        node -> new PlanNode.LookupJoin(
+                        node -> LookupBeforeMerge.rewrite(new PlanNode.LookupJoin(
                                 node,
                                 JoinType.valueOf(join.kind().name()),
                                 table.table().name(),
@@ -81,7 +81,7 @@ final class JoinPlanner {
                                 fetched.stream().map(table::describeColumn).toList(),
                                 RowStream.toPositions(residual, concatenate(layout, fetched)),
                                 RowStream.findPositions(leftOutputs, layout),
-                                RowStream.findPositions(rightOutputs, fetched)),
+                                RowStream.findPositions(rightOutputs, fetched))),
                         concatenate(leftOutputs, rightOutputs));
     }
 
