@@ -1,5 +1,7 @@
 package dev.zaffre.broadcast;
 
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +17,14 @@ public record ImageDescriptor(List<Integer> keys, List<SectionDescriptor> column
         List<SectionDescriptor> sections = new ArrayList<>(columns);
         sections.add(index);
         return sections;
+    }
+
+    /** Returns whether the image outlives its query, and has one key column of the LONG layout without duplicates. */
+    public boolean hasSharedUniqueIntegerKey(List<Type> imageTypes) {
+        return index.id().shared()
+                && index.id().index().uniqueKeys()
+                && keys.size() == 1
+                && imageTypes.get(keys.getFirst()).getLayout() == Layout.LONG;
     }
 
     String getImageId() {

@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast;
 
+import dev.zaffre.broadcast.join.JoinIndex;
 import dev.zaffre.broadcast.cache.SectionCache;
 import dev.zaffre.broadcast.cache.SectionDownloader;
 import dev.zaffre.broadcast.cache.SectionId;
@@ -99,6 +100,12 @@ public final class ImageStore implements AutoCloseable {
                 join,
                 handle,
                 selections.acquire(filter, node.imageTypes(), ids, ids.getLast().shared()));
+    }
+
+    /** Opens the image of a join for a scan that absorbs it; see {@link ImageDescriptor#hasSharedUniqueIntegerKey}. */
+    public JoinIndex openJoinIndex(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
+        BitSet columnIndexes = new JoinDefinition(node, descriptor.keys()).findImageColumns();
+        return new JoinIndex(openImage(descriptor, node.imageTypes(), columnIndexes, fragment), node.imageTypes());
     }
 
     public OperatorFactory createUnmatchedRowsFactory(

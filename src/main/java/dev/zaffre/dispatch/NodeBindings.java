@@ -10,8 +10,11 @@ import java.util.List;
 
 /** What differs between the tasks of a worker and the root task of a coordinator. */
 public interface NodeBindings {
-    /** Returns the factory of a step that needs the node's data: a scan, a join or an image build. */
-    OperatorFactory createDataStep(PlanNode step, TaskGroup group, FragmentContext fragment);
+    /** Returns the source of a group whose chain starts with a scan. */
+    ScanStep createScan(TaskGroup group, FragmentContext fragment);
+
+    /** Returns the factory of a join or an image build. */
+    OperatorFactory createDataStep(PlanNode step, FragmentContext fragment);
 
     /** Opens the outputs of task {@code taskIndex} of {@code group}, in partition order. */
     List<FrameSink> openSinks(TaskGroup group, int taskIndex, QueryExchanges exchanges, OperatorContext context);

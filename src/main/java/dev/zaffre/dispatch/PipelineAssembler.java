@@ -24,7 +24,6 @@ import dev.zaffre.execution.sort.SortFactory;
 import dev.zaffre.execution.sort.SortedMerge;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
-import dev.zaffre.storage.scan.ScanFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -53,11 +52,13 @@ final class PipelineAssembler {
 
     /** Creates the state that the tasks share. {@link #close} releases it, also if this throws. */
     void createSharedFactories() {
-        for (PlanNode step : group.root().listSteps()) {
-            if (!(step instanceof PlanNode.RemoteSource)) {
-                sharedFactories.add(createFactory(step));
-            }
+        int firstStepIndex = source instanceof PlanNode.RemoteSource ? 1 : 0;
+        if (source instanceof PlanNode.Scan) {
+            ScanStep scan = bindings.createScan(group, fragment);
+            sharedFactories.add(scan);
+            firstStepIndex = scan.getStepCount();
         }
+        group.root().listSteps().stream().skip(firstStepIndex).map(this::createFactory).forEach(sharedFactories::add);
     }
 
     /** Returns the factories of task {@code taskIndex}, from its source to its sink. */
@@ -93,7 +94,7 @@ final class PipelineAssembler {
             case PlanNode.Sort sort -> new SortFactory(sort);
             case PlanNode.Limit limit -> _ -> new LimitOperator(limit);
             case PlanNode.Sample sample -> context -> new SampleOperator(sample, context);
-            default -> bindings.createDataStep(step, group, fragment);
+            default -> bindings.createDataStep(step, fragment);
         };
     }
 
@@ -145,7 +146,7 @@ final class PipelineAssembler {
 
     /** Returns the completed splits that no other task of the group has reported. */
     private synchronized long takeCompletedSplitCount() {
-        if (!(sharedFactories.getFirst() instanceof ScanFactory scan)) {
+        if (!(sharedFactories.getFirst() instanceof ScanStep scan)) {
             return 0;
         }
         long count = scan.getCompletedSplitCount() - reportedSplitCount;

@@ -4,5 +4,9 @@ import dev.zaffre.broadcast.ImageStore;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.storage.WorkerStorage;
 
-/** The sources of data that a worker's tasks read. */
-record DataServices(WorkerStorage storage, ImageStore images, LookupService lookups) {}
+/**
+ * The sources of data that a worker's tasks read.
+ *
+ * @param joinIndexLimit the cache bytes up to which a scan absorbs its joins; see {@link JoinedScan}
+ */
+record DataServices(WorkerStorage storage, ImageStore images, LookupService lookups, long joinIndexLimit) {}

@@ -1,5 +1,6 @@
 package dev.zaffre.worker;
 
+import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.broadcast.ImageStore;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
@@ -94,9 +95,10 @@ public final class Worker implements Node {
                 "zaffre_cache_bytes",
                 "Memory of the column, image and lookup caches.",
                 () -> columnPool.getUsedBytes() + images.getCachedBytes() + lookupPool.getUsedBytes());
-        return new DataServices(
-                new WorkerStorage(options, transport, columnPool, metrics),
+        WorkerStorage storage = new WorkerStorage(options, transport, columnPool, metrics);
+        boolean isJoinIndexOn = configuration.get(WorkerSettings.JOIN_INDEX) == CacheMode.ON;
+        return new DataServices(storage,
                 images,
-                new LookupService(transport, configuration, metrics, lookupPool));
+                new LookupService(transport, configuration, metrics, lookupPool), isJoinIndexOn ? storage.getCacheLimit() : 0);
     }
 }

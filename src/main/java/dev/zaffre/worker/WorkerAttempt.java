@@ -1,5 +1,6 @@
 package dev.zaffre.worker;
 
+import dev.zaffre.dispatch.ScanStep;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
@@ -95,9 +96,13 @@ final class WorkerAttempt {
 
     private final class Bindings implements NodeBindings {
         @Override
-        public OperatorFactory createDataStep(PlanNode step, TaskGroup group, FragmentContext fragment) {
+        public ScanStep createScan(TaskGroup group, FragmentContext fragment) {
+            return new WorkerScan(group, this::getImage, services, fragment);
+        }
+
+        @Override
+        public OperatorFactory createDataStep(PlanNode step, FragmentContext fragment) {
             return switch (step) {
-                case PlanNode.Scan scan -> services.storage().createScanFactory(scan, group.splits(), fragment);
                 case PlanNode.BroadcastJoin join ->
                     services.images().createJoinFactory(join, getImage(join.imageId()), fragment);
                 case PlanNode.UnmatchedRows rows ->

@@ -1,5 +1,6 @@
 package dev.zaffre.worker;
 
+import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.Setting;
 import java.util.List;
@@ -20,7 +21,11 @@ public final class WorkerSettings {
             "worker.cache_limit",
             "Memory for the caches of columns, broadcast images and lookups together. Default: 40% of node.memory.",
             configuration -> configuration.get(NodeSettings.MEMORY) / 10 * 4);
-    public static final List<Setting<?>> ALL = List.of(THREADS, MEMORY_LIMIT, CACHE_LIMIT);
+    public static final Setting<CacheMode> JOIN_INDEX = Setting.ofEnum(
+            "worker.join_index",
+            "Whether the column cache also holds, for each fact row, its dimension row and narrow dimension columns.",
+            CacheMode.ON);
+    public static final List<Setting<?>> ALL = List.of(THREADS, MEMORY_LIMIT, CACHE_LIMIT, JOIN_INDEX);
 
     private WorkerSettings() {}
 }

@@ -145,7 +145,7 @@ class ScanTest {
             List<Split> splits = snapshot.listSplits(scan);
             List<ScanFactory> queries = IntStream.range(0, 3)
                     .mapToObj(_ ->
-                            cluster.getWorker(WORKER).storage().createScanFactory(scan, splits, harness.getFragment()))
+                            cluster.getWorker(WORKER).storage().createScanFactory(scan, List.of(), splits, harness.getFragment()))
                     .toList();
             List<CompletableFuture<List<List<Object>>>> tasks = IntStream.range(0, 9)
                     .mapToObj(task -> CompletableFuture.supplyAsync(

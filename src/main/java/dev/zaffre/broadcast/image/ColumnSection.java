@@ -62,6 +62,10 @@ public final class ColumnSection {
         };
     }
 
+    public boolean hasDictionary() {
+        return dictionary != null;
+    }
+
     /**
      * Returns the values of {@code rows}, valid until {@code scratch} is reused. Row 0 is readable in an empty image.
      */

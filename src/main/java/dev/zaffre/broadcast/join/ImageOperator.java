@@ -63,6 +63,13 @@ final class ImageOperator implements Operator {
         return delegate == null ? handle.getImage() : delegate.getBlocker();
     }
 
+    @Override
+    public void close() {
+        if (delegate != null) {
+            delegate.close();
+        }
+    }
+
     private Image getLoadedImage() {
         try {
             return handle.getImage().join();

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.dispatch.ScanStep;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
@@ -114,7 +115,12 @@ final class Attempt {
 
     private record RootBindings(Function<OperatorContext, FrameSink> resultSink) implements NodeBindings {
         @Override
-        public OperatorFactory createDataStep(PlanNode step, TaskGroup group, FragmentContext fragment) {
+        public ScanStep createScan(TaskGroup group, FragmentContext fragment) {
+            throw new IllegalArgumentException("A root fragment cannot scan");
+        }
+
+        @Override
+        public OperatorFactory createDataStep(PlanNode step, FragmentContext fragment) {
             throw new IllegalArgumentException(
                     "A root fragment cannot run " + step.getClass().getSimpleName());
         }

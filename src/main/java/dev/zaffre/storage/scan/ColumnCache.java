@@ -80,6 +80,10 @@ public final class ColumnCache implements AutoCloseable {
         this.limit = limit;
     }
 
+    public long getLimit() {
+        return limit;
+    }
+
     /**
      * Pins the entry of {@code key}. A missing one is created, unless {@code estimatedBytes} do not fit beside the
      * pinned entries. {@code creator} runs under the cache's lock, so it leaves the loading to the value's users.

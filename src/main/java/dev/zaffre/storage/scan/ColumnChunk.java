@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One decoded column of one split. Integers and dictionary codes are stored narrow; other values keep their vector
  * layout, so that a range of them is emitted without a copy. Immutable.
  */
-final class ColumnChunk {
+final class ColumnChunk implements ColumnReader {
     /** Its values have been freed if {@link #integers} is narrower. */
     private final Vector vector;
 
@@ -50,8 +50,8 @@ final class ColumnChunk {
         return vector.dictionary();
     }
 
-    /** Returns {@code count} rows from {@code firstRow} on. */
-    Vector readRange(int firstRow, int count, ScratchVector scratch) {
+    @Override
+    public Vector readRange(int firstRow, int count, ScratchVector scratch) {
         if (integers == null || integers.width() == Long.BYTES) {
             return vector.slice(firstRow, count);
         }
@@ -62,8 +62,8 @@ final class ColumnChunk {
                 vector.type(), values, nulls == null ? null : nulls.slice(firstRow, count), vector.dictionary());
     }
 
-    /** Returns the first {@code count} of {@code rows}, which ascend. */
-    Vector readRows(int[] rows, int count, ScratchVector scratch) {
+    @Override
+    public Vector readRows(int[] rows, int count, ScratchVector scratch) {
         if (rows[count - 1] - rows[0] == count - 1) {
             return readRange(rows[0], count, scratch);
         }

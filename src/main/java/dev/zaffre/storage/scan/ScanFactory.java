@@ -1,5 +1,6 @@
 package dev.zaffre.storage.scan;
 
+import java.util.List;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Dictionary;
@@ -52,6 +53,8 @@ public final class ScanFactory implements OperatorFactory {
             Dictionary dictionary, @Nullable Entry<Dictionary> entry) {}
 
     private final PlanNode.Scan scan;
+    private final List<Column> storedColumns;
+    private final List<DerivedColumn> derivedColumns;
     private final ScanFilter filter;
     private final int splitCount;
     private final IntFunction<ScanSplit> splitResolver;
@@ -68,12 +71,15 @@ public final class ScanFactory implements OperatorFactory {
     /** {@code splitResolver} maps an index below {@code splitCount} to its split, or throws if there is no copy. */
     public ScanFactory(
             PlanNode.Scan scan,
+            List<DerivedColumn> derivedColumns,
             int splitCount,
             IntFunction<ScanSplit> splitResolver,
             FragmentContext fragment,
             ColumnCache cache,
             ScanMetrics metrics) {
         this.scan = scan;
+        this.derivedColumns = derivedColumns;
+        this.storedColumns = scan.columns().subList(0, scan.columns().size() - derivedColumns.size());
         this.filter = ScanFilter.analyze(scan.filter());
         this.splitCount = splitCount;
         this.splitResolver = splitResolver;
@@ -86,7 +92,7 @@ public final class ScanFactory implements OperatorFactory {
     public Operator createOperator(OperatorContext context) {
         taskCount.incrementAndGet();
         return new ScanOperator(
-                this, context, new SplitReader(scan, filter, context.getBatchSize(), context.getMemory()));
+                this, context, new SplitReader(scan, filter, context.getBatchSize(), context.getMemory()), new ChunkDeriver(scan.columns(), derivedColumns, cache, context));
     }
 
     /** Returns the splits whose every selected row has been emitted. */
@@ -121,14 +127,14 @@ public final class ScanFactory implements OperatorFactory {
 
     void countMisses(int missCount) {
         metrics.cacheMisses().add(missCount);
-        metrics.cacheHits().add(scan.columns().size() - (long) missCount);
+        metrics.cacheHits().add(storedColumns.size() - (long) missCount);
     }
 
     /** Adds a chunk for each column of the scan to {@code load}. */
     void acquireChunks(SplitLoad load, MemoryContext taskMemory) {
         ScanSplit split = load.getSplit();
         metrics.scannedRows().add(split.getLayout().rowCount());
-        for (Column column : scan.columns()) {
+        for (Column column : storedColumns) {
             int columnIndex = split.file().getLayout().findColumn(column.name());
             ChunkLocation location =
                     columnIndex < 0 ? null : split.getLayout().chunks().get(columnIndex);

@@ -37,7 +37,8 @@ record ScanFilter(
             strings.add(stringTest);
         } else if (conjunct instanceof Call call
                 && call.function() == ScalarFunction.IS_NOT_NULL
-                && call.arguments().getFirst() instanceof ColumnReference column) {
+                && call.arguments().getFirst() instanceof ColumnReference column
+ && column.type().getLayout() != Layout.STRING) {
             nonNullColumns.add(column.index());
         } else {
             residuals.add(conjunct);

@@ -14,13 +14,15 @@ final class ScanOperator implements SourceOperator {
     private final ScanFactory factory;
     private final OperatorContext context;
     private final SplitReader reader;
+    private final ChunkDeriver deriver;
     /** The current split, and at most one that is read ahead. */
     private final Deque<SplitLoad> loads = new ArrayDeque<>(2);
 
     private boolean isSplitOpen;
     private boolean isFinished;
 
-    ScanOperator(ScanFactory factory, OperatorContext context, SplitReader reader) {
+    ScanOperator(ScanFactory factory, OperatorContext context, SplitReader reader, ChunkDeriver deriver) {
+        this.deriver = deriver;
         this.factory = factory;
         this.context = context;
         this.reader = reader;
@@ -65,8 +67,12 @@ final class ScanOperator implements SourceOperator {
             }
             return false;
         }
+        List<ColumnReader> columns = deriver.advance(load);
+        if (columns == null) {
+            return false;
+        }
         ScanSplit split = load.getSplit();
-        reader.openSplit(split.id(), split.getLayout().rowCount(), load.getChunks());
+        reader.openSplit(split.id(), split.getLayout().rowCount(), columns);
         isSplitOpen = true;
         return true;
     }

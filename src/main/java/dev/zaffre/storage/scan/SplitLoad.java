@@ -23,6 +23,10 @@ final class SplitLoad implements AutoCloseable {
 
     void addChunk(ChunkLoad load, Runnable releaseAction) {
         loads.add(load);
+        addReleaseAction(releaseAction);
+    }
+
+    void addReleaseAction(Runnable releaseAction) {
         releaseActions.add(releaseAction);
     }
 

@@ -33,7 +33,7 @@ final class SplitReader {
     private final RowMask mask = new RowMask();
 
     private final List<Residual> activeResiduals = new ArrayList<>();
-    private List<ColumnChunk> chunks = List.of();
+    private List<ColumnReader> chunks = List.of();
     private int splitId;
     private int[] candidateRows = {};
     private int[] selectedRows = {};
@@ -55,15 +55,15 @@ final class SplitReader {
     }
 
     /** Starts a split, which has a chunk for each column of the scan. */
-    void openSplit(int newSplitId, int rowCount, List<ColumnChunk> newChunks) {
+    void openSplit(int newSplitId, int rowCount, List<ColumnReader> newChunks) {
         splitId = newSplitId;
         chunks = newChunks;
         mask.reset(rowCount);
         for (RangeTest test : filter.ranges()) {
             LongRange range = test.range();
-            chunks.get(test.columnIndex()).retainRange(range.minimum(), range.maximum(), range.negated(), mask);
+            getChunk(test.columnIndex()).retainRange(range.minimum(), range.maximum(), range.negated(), mask);
         }
-        filter.nonNullColumns().forEach(columnIndex -> chunks.get(columnIndex).retainNonNull(mask));
+        filter.nonNullColumns().forEach(columnIndex -> getChunk(columnIndex).retainNonNull(mask));
         activeResiduals.clear();
         stringFilters.forEach(this::applyStringFilter);
         activeResiduals.addAll(residuals);
@@ -131,15 +131,20 @@ final class SplitReader {
     }
 
     private void applyStringFilter(StringFilter stringFilter) {
-        ColumnChunk chunk = chunks.get(stringFilter.test().columnIndex());
-        Dictionary dictionary = chunk.getDictionary();
+        int columnIndex = stringFilter.test().columnIndex();
+        Dictionary dictionary = chunks.get(columnIndex) instanceof ColumnChunk chunk ? chunk.getDictionary() : null;
         if (dictionary == null) {
             activeResiduals.add(stringFilter.fallback());
             return;
         }
         Vector value = stringFilter.value();
         int code = dictionary.findCode(value.getStringAddress(0), value.getStringLength(0));
-        chunk.retainRange(code, code, stringFilter.test().negated(), mask);
+        getChunk(columnIndex).retainRange(code, code, stringFilter.test().negated(), mask);
+    }
+
+    /** Returns a column that is in memory as a whole, as every column is but a derived one of flat strings. */
+    private ColumnChunk getChunk(int columnIndex) {
+        return (ColumnChunk) chunks.get(columnIndex);
     }
 
     private Residual createResidual(Expression conjunct) {

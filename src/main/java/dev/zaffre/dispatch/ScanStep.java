@@ -1,0 +1,12 @@
+package dev.zaffre.dispatch;
+
+import dev.zaffre.execution.OperatorFactory;
+
+/** The scan of a task group, which may also do the work of the steps that follow it. */
+public interface ScanStep extends OperatorFactory {
+    /** Returns how many steps of the chain it runs, the scan included. */
+    int getStepCount();
+
+    /** Returns the splits whose every row has been emitted. */
+    int getCompletedSplitCount();
+}

@@ -1,0 +1,68 @@
+package dev.zaffre.worker;
+
+import dev.zaffre.broadcast.ImageDescriptor;
+import dev.zaffre.broadcast.join.JoinIndex;
+import dev.zaffre.dispatch.ScanStep;
+import dev.zaffre.dispatch.TaskGroup;
+import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.Split;
+import dev.zaffre.storage.scan.ScanFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** The scan of a task group, with the joins that a {@link JoinedScan} absorbs. */
+final class WorkerScan implements ScanStep {
+    /** What a row of a scan with its joined columns typically takes in the cache. */
+    private static final int CACHED_BYTES_PER_ROW = 48;
+
+    private final List<JoinIndex> indexes = new ArrayList<>();
+    private final ScanFactory factory;
+
+    WorkerScan(TaskGroup group, IntFunction<ImageDescriptor> images, DataServices services, FragmentContext fragment) {
+        List<PlanNode> steps = group.root().listSteps();
+        JoinedScan scan = new JoinedScan((PlanNode.Scan) steps.getFirst());
+        // Joining every row of a split, not only those that pass the filters, pays only if the result stays cached.
+        long rowCount = group.splits().stream().mapToLong(Split::rowCount).sum();
+        boolean fitsCache = rowCount * CACHED_BYTES_PER_ROW < services.joinIndexLimit();
+        for (PlanNode step : steps.subList(1, fitsCache ? steps.size() : 1)) {
+            if (!(step instanceof PlanNode.BroadcastJoin join) || !JoinedScan.canAbsorb(join, images.apply(join.imageId()))) {
+                break;
+            }
+            ImageDescriptor image = images.apply(join.imageId());
+            indexes.add(services.images().openJoinIndex(join, image, fragment));
+            scan.absorb(join, image, indexes.getLast());
+        }
+        factory = services.storage().createScanFactory(scan.toScan(), scan.getDerivedColumns(), group.splits(), fragment);
+    }
+
+    @Override
+    public int getStepCount() {
+        return 1 + indexes.size();
+    }
+
+    @Override
+    public int getCompletedSplitCount() {
+        return factory.getCompletedSplitCount();
+    }
+
+    @Override
+    public Operator createOperator(OperatorContext context) {
+        return createAfterImages(indexes, context);
+    }
+
+    @Override
+    public void close() {
+        factory.close();
+        indexes.forEach(JoinIndex::close);
+    }
+
+    private Operator createAfterImages(List<JoinIndex> pending, OperatorContext context) {
+        return pending.isEmpty()
+                ? factory.createOperator(context)
+                : pending.getFirst().runWhenLoaded(() -> createAfterImages(pending.subList(1, pending.size()), context));
+    }
+}
