@@ -1,12 +1,12 @@
 package dev.zaffre.broadcast;
 
-import dev.zaffre.broadcast.join.JoinIndex;
 import dev.zaffre.broadcast.cache.SectionCache;
 import dev.zaffre.broadcast.cache.SectionDownloader;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.cache.SectionServer;
 import dev.zaffre.broadcast.join.ImageHandle;
 import dev.zaffre.broadcast.join.JoinDefinition;
+import dev.zaffre.broadcast.join.JoinIndex;
 import dev.zaffre.broadcast.join.JoinOperatorFactory;
 import dev.zaffre.broadcast.join.SelectionCache;
 import dev.zaffre.broadcast.join.UnmatchedRowsOperatorFactory;

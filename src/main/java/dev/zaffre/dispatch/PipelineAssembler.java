@@ -58,7 +58,10 @@ final class PipelineAssembler {
             sharedFactories.add(scan);
             firstStepIndex = scan.getStepCount();
         }
-        group.root().listSteps().stream().skip(firstStepIndex).map(this::createFactory).forEach(sharedFactories::add);
+        group.root().listSteps().stream()
+                .skip(firstStepIndex)
+                .map(this::createFactory)
+                .forEach(sharedFactories::add);
     }
 
     /** Returns the factories of task {@code taskIndex}, from its source to its sink. */

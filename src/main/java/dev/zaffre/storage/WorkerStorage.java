@@ -1,6 +1,5 @@
 package dev.zaffre.storage;
 
-import dev.zaffre.storage.scan.DerivedColumn;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -18,6 +17,7 @@ import dev.zaffre.storage.replica.Reconciler;
 import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
 import dev.zaffre.storage.scan.ColumnCache;
+import dev.zaffre.storage.scan.DerivedColumn;
 import dev.zaffre.storage.scan.ScanFactory;
 import dev.zaffre.storage.scan.ScanMetrics;
 import dev.zaffre.storage.scan.ScanSplit;
@@ -79,9 +79,16 @@ public final class WorkerStorage implements AutoCloseable {
      * Returns the scan of {@code splits}. If a copy is missing or damaged, its tasks throw DATA_UNAVAILABLE or
      * DATA_CORRUPT after the coordinators have learned that this worker no longer holds the file.
      */
-    public ScanFactory createScanFactory(PlanNode.Scan scan, List<DerivedColumn> derivedColumns, List<Split> splits, FragmentContext fragment) {
+    public ScanFactory createScanFactory(
+            PlanNode.Scan scan, List<DerivedColumn> derivedColumns, List<Split> splits, FragmentContext fragment) {
         return new ScanFactory(
-                scan, derivedColumns, splits.size(), index -> resolveSplit(splits.get(index)), fragment, cache, scanMetrics);
+                scan,
+                derivedColumns,
+                splits.size(),
+                index -> resolveSplit(splits.get(index)),
+                fragment,
+                cache,
+                scanMetrics);
     }
 
     /** Returns the bytes that the column cache may hold; 0 if it is off. */

@@ -75,7 +75,8 @@ final class JoinedScan {
         if (!outer) {
             addConditions(join, rowColumn, toValueColumn);
         }
-        List<Integer> joinOutputs = new ArrayList<>(join.probeOutputs().stream().map(outputs::get).toList());
+        List<Integer> joinOutputs =
+                new ArrayList<>(join.probeOutputs().stream().map(outputs::get).toList());
         if (outer || join.joinType() == JoinType.INNER) {
             for (int imageColumn : join.buildOutputs()) {
                 joinOutputs.add(image.keys().contains(imageColumn) ? keyColumn : toValueColumn.applyAsInt(imageColumn));
@@ -86,7 +87,11 @@ final class JoinedScan {
 
     PlanNode.Scan toScan() {
         return new PlanNode.Scan(
-                storedScan.tableName(), storedScan.tableVersion(), columns, Expressions.combineConjuncts(conjuncts), outputs);
+                storedScan.tableName(),
+                storedScan.tableVersion(),
+                columns,
+                Expressions.combineConjuncts(conjuncts),
+                outputs);
     }
 
     List<DerivedColumn> getDerivedColumns() {
@@ -105,7 +110,9 @@ final class JoinedScan {
         int probeCount = outputs.size();
         for (Expression conjunct : Expressions.splitConjuncts(join.residual())) {
             conjuncts.add(Expressions.remapColumns(
-                    conjunct, column -> column < probeCount ? outputs.get(column) : toValueColumn.applyAsInt(column - probeCount)));
+                    conjunct,
+                    column ->
+                            column < probeCount ? outputs.get(column) : toValueColumn.applyAsInt(column - probeCount)));
         }
     }
 

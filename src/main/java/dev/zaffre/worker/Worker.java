@@ -1,6 +1,5 @@
 package dev.zaffre.worker;
 
-import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.broadcast.ImageStore;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
@@ -13,6 +12,7 @@ import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.exchange.PeerMonitor;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.storage.WorkerStorage;
 import dev.zaffre.transport.HttpServer;
 import dev.zaffre.transport.Transport;
@@ -97,8 +97,10 @@ public final class Worker implements Node {
                 () -> columnPool.getUsedBytes() + images.getCachedBytes() + lookupPool.getUsedBytes());
         WorkerStorage storage = new WorkerStorage(options, transport, columnPool, metrics);
         boolean isJoinIndexOn = configuration.get(WorkerSettings.JOIN_INDEX) == CacheMode.ON;
-        return new DataServices(storage,
+        return new DataServices(
+                storage,
                 images,
-                new LookupService(transport, configuration, metrics, lookupPool), isJoinIndexOn ? storage.getCacheLimit() : 0);
+                new LookupService(transport, configuration, metrics, lookupPool),
+                isJoinIndexOn ? storage.getCacheLimit() : 0);
     }
 }

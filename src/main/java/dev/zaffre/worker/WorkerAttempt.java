@@ -1,6 +1,5 @@
 package dev.zaffre.worker;
 
-import dev.zaffre.dispatch.ScanStep;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
@@ -11,6 +10,7 @@ import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.LocalAttempt;
 import dev.zaffre.dispatch.NodeBindings;
+import dev.zaffre.dispatch.ScanStep;
 import dev.zaffre.dispatch.TaskGroup;
 import dev.zaffre.dispatch.TaskGroup.Destination;
 import dev.zaffre.dispatch.TaskHost;

@@ -29,14 +29,16 @@ final class WorkerScan implements ScanStep {
         long rowCount = group.splits().stream().mapToLong(Split::rowCount).sum();
         boolean fitsCache = rowCount * CACHED_BYTES_PER_ROW < services.joinIndexLimit();
         for (PlanNode step : steps.subList(1, fitsCache ? steps.size() : 1)) {
-            if (!(step instanceof PlanNode.BroadcastJoin join) || !JoinedScan.canAbsorb(join, images.apply(join.imageId()))) {
+            if (!(step instanceof PlanNode.BroadcastJoin join)
+                    || !JoinedScan.canAbsorb(join, images.apply(join.imageId()))) {
                 break;
             }
             ImageDescriptor image = images.apply(join.imageId());
             indexes.add(services.images().openJoinIndex(join, image, fragment));
             scan.absorb(join, image, indexes.getLast());
         }
-        factory = services.storage().createScanFactory(scan.toScan(), scan.getDerivedColumns(), group.splits(), fragment);
+        factory =
+                services.storage().createScanFactory(scan.toScan(), scan.getDerivedColumns(), group.splits(), fragment);
     }
 
     @Override
@@ -63,6 +65,7 @@ final class WorkerScan implements ScanStep {
     private Operator createAfterImages(List<JoinIndex> pending, OperatorContext context) {
         return pending.isEmpty()
                 ? factory.createOperator(context)
-                : pending.getFirst().runWhenLoaded(() -> createAfterImages(pending.subList(1, pending.size()), context));
+                : pending.getFirst()
+                        .runWhenLoaded(() -> createAfterImages(pending.subList(1, pending.size()), context));
     }
 }

@@ -1,8 +1,8 @@
 package dev.zaffre.worker;
 
-import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.Setting;
+import dev.zaffre.storage.StorageSettings.CacheMode;
 import java.util.List;
 
 /** The resources of a worker. */

@@ -79,7 +79,7 @@ class PlanShapeTest {
                                 + " WHERE c.segment = 'x' GROUP BY 1, 2 ORDER BY 3 LIMIT 100000"))
                 .containsExactly(
                         "SOURCE: sales, Partial -> Hash",
-                        "PARTITIONED: RemoteSource, Aggregate, INNER lookup, Project, Sort -> Merge",
+                        "PARTITIONED: RemoteSource, INNER lookup, Aggregate, Project, Sort -> Merge",
                         "ROOT: RemoteSource, Limit");
     }
 

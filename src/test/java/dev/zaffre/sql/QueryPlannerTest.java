@@ -13,9 +13,9 @@ import dev.zaffre.plan.PlanPrinter;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class QueryPlannerTest {
@@ -77,7 +77,10 @@ class QueryPlannerTest {
 
     @Test
     void concurrentPlanningGivesTheSequentialPlans() {
-        List<String> queries = IntStream.range(0, 8).boxed().flatMap(WarmUpWorkload::generateQueries).toList();
+        List<String> queries = IntStream.range(0, 8)
+                .boxed()
+                .flatMap(WarmUpWorkload::generateQueries)
+                .toList();
         QueryPlanner concurrent = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
         QueryPlanner sequential = new QueryPlanner(new WarmUpWorkload(), Configuration.DEFAULTS);
 

@@ -1,14 +1,14 @@
 package dev.zaffre.broadcast.join;
 
+import dev.zaffre.broadcast.image.ColumnSection;
+import dev.zaffre.broadcast.image.Image;
+import dev.zaffre.broadcast.image.KeyIndex;
+import dev.zaffre.broadcast.image.KeyProbe;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
-import dev.zaffre.broadcast.image.ColumnSection;
-import dev.zaffre.broadcast.image.Image;
-import dev.zaffre.broadcast.image.KeyIndex;
-import dev.zaffre.broadcast.image.KeyProbe;
 import dev.zaffre.execution.ColumnMapper;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;

@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.execution;
 
-import dev.zaffre.dispatch.ScanStep;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
@@ -11,6 +10,7 @@ import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.LocalAttempt;
 import dev.zaffre.dispatch.NodeBindings;
+import dev.zaffre.dispatch.ScanStep;
 import dev.zaffre.dispatch.TaskGroup;
 import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.exchange.FrameSink;

@@ -49,10 +49,12 @@ final class LookupBeforeMerge {
             calls.add(new AggregateCall(AggregateCall.Function.ANY_VALUE, index, types.get(index)));
         }
         List<Expression> outputs = Stream.concat(
-                        join.probeOutputs().stream(), IntStream.range(columnCount, types.size()).boxed())
+                        join.probeOutputs().stream(),
+                        IntStream.range(columnCount, types.size()).boxed())
                 .<Expression>map(index -> new ColumnReference(index, types.get(index)))
                 .toList();
-        return new PlanNode.Project(new PlanNode.Aggregate(lookup, merge.keys(), calls, merge.partial()), null, outputs);
+        return new PlanNode.Project(
+                new PlanNode.Aggregate(lookup, merge.keys(), calls, merge.partial()), null, outputs);
     }
 
     /** Returns whether each output column is computed from the input column at the same index, and has its type. */

@@ -19,7 +19,8 @@ final class ChunkDeriver {
     /** {@code lineage} is the stored column and the cache keys of the mappers that lead from it to this column. */
     private record Derivation(int inputIndex, ColumnMapper mapper, ScratchVector inputScratch, List<Object> lineage) {}
 
-    private record DerivedKey(long fileId, int indexInFile, List<Object> lineage) implements ColumnCache.Key<DerivedLoad> {
+    private record DerivedKey(long fileId, int indexInFile, List<Object> lineage)
+            implements ColumnCache.Key<DerivedLoad> {
         @Override
         public boolean isComplete(DerivedLoad load) {
             return load.getChunk() != null;

@@ -1,6 +1,5 @@
 package dev.zaffre.storage.scan;
 
-import java.util.List;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Dictionary;
@@ -15,6 +14,7 @@ import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.parquet.ChunkLocation;
 import dev.zaffre.storage.scan.ColumnCache.Entry;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -92,7 +92,10 @@ public final class ScanFactory implements OperatorFactory {
     public Operator createOperator(OperatorContext context) {
         taskCount.incrementAndGet();
         return new ScanOperator(
-                this, context, new SplitReader(scan, filter, context.getBatchSize(), context.getMemory()), new ChunkDeriver(scan.columns(), derivedColumns, cache, context));
+                this,
+                context,
+                new SplitReader(scan, filter, context.getBatchSize(), context.getMemory()),
+                new ChunkDeriver(scan.columns(), derivedColumns, cache, context));
     }
 
     /** Returns the splits whose every selected row has been emitted. */

@@ -38,7 +38,7 @@ record ScanFilter(
         } else if (conjunct instanceof Call call
                 && call.function() == ScalarFunction.IS_NOT_NULL
                 && call.arguments().getFirst() instanceof ColumnReference column
- && column.type().getLayout() != Layout.STRING) {
+                && column.type().getLayout() != Layout.STRING) {
             nonNullColumns.add(column.index());
         } else {
             residuals.add(conjunct);

@@ -1,0 +1,13 @@
+SELECT f.id, i.label, i.note, i.x_wide, i.x_double, i.x_bytes FROM facts f JOIN items i ON f.n = i.id;
+SELECT f.id, i.label, i.note, i.x_wide, i.x_big, i.flag FROM facts f LEFT JOIN items i ON f.n = i.id WHERE f.k > 3;
+SELECT f.id, i.id, o.id FROM facts f JOIN items i ON f.k = i.id JOIN orders o ON f.n = o.id;
+SELECT f.id, i.id FROM facts f LEFT JOIN items i ON f.n = i.id;
+SELECT f.id, r.label, r.price FROM facts f JOIN items i ON f.n = i.id JOIN regions r ON i.k = r.id WHERE i.label IS NOT NULL;
+SELECT f.id, r.label FROM facts f LEFT JOIN items i ON f.n = i.id LEFT JOIN regions r ON i.k = r.id;
+SELECT f.id, i.note, i.note FROM facts f JOIN items i ON f.n = i.id AND f.price > i.price WHERE i.note LIKE '%a%' AND i.k <> 2;
+SELECT i.label, count(*), sum(f.price * i.price) FROM facts f JOIN items i ON f.n = i.id WHERE i.label <> 'a' GROUP BY 1;
+SELECT a.label, b.label, count(*) FROM facts f JOIN items a ON f.n = a.id JOIN items b ON f.k = b.id GROUP BY 1, 2;
+SELECT id FROM facts f WHERE EXISTS (SELECT 1 FROM items i WHERE i.id = f.n AND i.price > 0);
+SELECT id FROM facts f WHERE NOT EXISTS (SELECT 1 FROM items i WHERE i.id = f.n);
+SELECT f.id, e.label, e.x_wide FROM facts f LEFT JOIN nothing e ON f.n = e.id;
+SELECT count(*) FROM facts f JOIN nothing e ON f.n = e.id WHERE e.label = 'a';
