@@ -17,6 +17,7 @@ import dev.zaffre.client.ZaffreClient;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,19 +47,19 @@ public final class Benchmark {
     }
 
     public Report runMix(MixOptions options) throws InterruptedException {
-        List<QueryRecord> records = new ArrayList<>();
+        List<QueryRecord> records = Collections.synchronizedList(new ArrayList<>());
         records.add(new SerialRunner(client, options.timeout())
                 .runQuery(
                         "first",
                         generator.drawQuery(QueryKind.D1, new SplittableRandom(options.seed())),
                         options.checkInterval() > 0));
-        MixRunner runner = new MixRunner(client, generator, options);
+        MixRunner<QueryRecord> runner = MixRunner.createTimed(client, generator, options, records::add);
         runner.startClients();
         runner.awaitWarmUp();
         MetricsSnapshot before = MetricsSnapshot.scrape(urlsByNode);
         runner.awaitMeasurement();
         ClusterUsage usage = ClusterUsage.between(before, MetricsSnapshot.scrape(urlsByNode));
-        records.addAll(runner.awaitRecords());
+        runner.awaitClients();
         List<QueryRecord> measured = records.stream().filter(runner::isMeasured).toList();
         return Report.create(options.mix().name().toLowerCase(Locale.ROOT), records, measured, usage, oracle);
     }

@@ -28,7 +28,9 @@ import picocli.CommandLine.Option;
             BenchCommand.Steady.class,
             BenchCommand.Saturation.class,
             BenchCommand.Single.class,
-            BenchCommand.Export.class
+            BenchCommand.Export.class,
+            FaultsCommand.class,
+            CheckHistoryCommand.class
         })
 final class BenchCommand {
     @Command(showDefaultValues = true, sortOptions = false)
@@ -59,11 +61,15 @@ final class BenchCommand {
         @Option(names = "--check-interval", paramLabel = "N", description = "Check one answer in N; 0 checks none.")
         int checkInterval = 100;
 
-        int runMix(Mix mix, double dashboardRate, Duration analystPeriod) throws IOException, InterruptedException {
+        int runMix(MixOptions options) throws IOException, InterruptedException {
+            return target.runBenchmark(benchmark -> benchmark.runMix(options));
+        }
+
+        MixOptions parseOptions(Mix mix, double dashboardRate, Duration analystPeriod) {
             Arguments.requirePositive("--duration", duration.toMillis());
             Arguments.requireRange("--client-scale", clientScale, 0, 50);
             Arguments.requireRange("--check-interval", checkInterval, 0, Integer.MAX_VALUE);
-            MixOptions options = new MixOptions(
+            return new MixOptions(
                     mix,
                     warmUp,
                     duration,
@@ -73,12 +79,11 @@ final class BenchCommand {
                     analystPeriod,
                     target.timeout,
                     checkInterval);
-            return target.runBenchmark(benchmark -> benchmark.runMix(options));
         }
     }
 
     @Command(name = "steady", description = "Open-loop dashboards beside analysts and exports.")
-    static final class Steady extends MixCommand {
+    static class Steady extends MixCommand {
         @Option(names = "--dashboard-rate", paramLabel = "X", description = "Dashboard queries per second.")
         double dashboardRate = 80;
 
@@ -91,9 +96,13 @@ final class BenchCommand {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
+            return runMix(parseSteadyOptions());
+        }
+
+        MixOptions parseSteadyOptions() {
             Arguments.requireRange("--dashboard-rate", dashboardRate, 0, 20_000);
             Arguments.requirePositive("--analyst-period", analystPeriod.toMillis());
-            return runMix(Mix.STEADY, dashboardRate, analystPeriod);
+            return parseOptions(Mix.STEADY, dashboardRate, analystPeriod);
         }
     }
 
@@ -101,7 +110,7 @@ final class BenchCommand {
     static final class Saturation extends MixCommand {
         @Override
         public Integer call() throws IOException, InterruptedException {
-            return runMix(Mix.SATURATION, 0, Duration.ZERO);
+            return runMix(parseOptions(Mix.SATURATION, 0, Duration.ZERO));
         }
     }
 

@@ -60,14 +60,26 @@ final class BenchTarget {
         Report run(Benchmark benchmark) throws InterruptedException;
     }
 
+    /** The addresses and the dataset of the cluster that the options name. */
+    record Cluster(List<URI> coordinatorUrls, DatasetSpec dataset, Map<String, URI> urlsByNode) {}
+
     /** Runs a benchmark, prints its report, and returns the exit code. */
     int runBenchmark(BenchmarkRun run) throws IOException, InterruptedException {
+        Cluster cluster = resolveCluster();
+        try (ZaffreClient client = new ZaffreClient(cluster.coordinatorUrls())) {
+            Report report = run.run(new Benchmark(client, cluster.dataset(), cluster.urlsByNode()));
+            System.out.print(ReportFormatter.formatReport(report));
+            writeJson(jsonFile, report);
+            return report.isSuccessful() ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    Cluster resolveCluster() throws IOException {
         if (stateDirectory != null) {
             ClusterState cluster = ClusterState.read(stateDirectory);
-            return runBenchmark(
-                    run,
+            return new Cluster(
                     cluster.getCoordinatorUrls(),
-                    Path.of(cluster.options().dataDirectory()),
+                    DatasetSpec.read(Path.of(cluster.options().dataDirectory())),
                     cluster.getUrlsByNode());
         }
         if (coordinatorUrls.isEmpty() || dataDirectory == null) {
@@ -75,18 +87,12 @@ final class BenchTarget {
         }
         Map<String, URI> urlsByNode = new HashMap<>();
         nodeUrls.forEach(url -> urlsByNode.put(url.toString(), url));
-        return runBenchmark(run, coordinatorUrls, dataDirectory, urlsByNode);
+        return new Cluster(coordinatorUrls, DatasetSpec.read(dataDirectory), urlsByNode);
     }
 
-    private int runBenchmark(BenchmarkRun run, List<URI> coordinators, Path data, Map<String, URI> urlsByNode)
-            throws IOException, InterruptedException {
-        try (ZaffreClient client = new ZaffreClient(coordinators)) {
-            Report report = run.run(new Benchmark(client, DatasetSpec.read(data), urlsByNode));
-            System.out.print(ReportFormatter.formatReport(report));
-            if (jsonFile != null) {
-                Json.TEXT.writerWithDefaultPrettyPrinter().writeValue(jsonFile.toFile(), report);
-            }
-            return report.isSuccessful() ? ExitCode.OK : ExitCode.SOFTWARE;
+    static void writeJson(@Nullable Path file, Object report) throws IOException {
+        if (file != null) {
+            Json.TEXT.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), report);
         }
     }
 }

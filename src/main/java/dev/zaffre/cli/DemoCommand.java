@@ -12,6 +12,7 @@ import dev.zaffre.bench.report.ReportFormatter;
 import dev.zaffre.bench.workload.QueryGenerator;
 import dev.zaffre.bench.workload.QueryKind;
 import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.cli.cluster.Directories;
 import dev.zaffre.cli.cluster.LocalCluster;
 import dev.zaffre.cli.shell.OutputFormat;
 import dev.zaffre.cli.shell.Shell;
@@ -20,11 +21,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -94,10 +93,8 @@ final class DemoCommand implements Callable<Integer> {
         List<ProcessHandle> nodes = ProcessHandle.current().children().toList();
         nodes.forEach(ProcessHandle::destroyForcibly);
         nodes.forEach(node -> node.onExit().join());
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
+        try {
+            Directories.deleteTree(directory);
         } catch (IOException e) {
             ClusterCommand.printWarning("cannot delete " + directory + ": " + e);
         }

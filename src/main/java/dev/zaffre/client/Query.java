@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A submitted query. It is thread-safe; {@link #close} cancels it and frees its spool. */
 public final class Query implements AutoCloseable {
     private final HttpConnections connections;
+    private final URI coordinatorUrl;
     private final String id;
     private final String url;
     private final List<ResultColumn> columns;
@@ -33,6 +34,7 @@ public final class Query implements AutoCloseable {
             throw new IOException("The response has no query_id");
         }
         this.connections = connections;
+        coordinatorUrl = endpoint.resolve("/");
         id = response.path("query_id").asText();
         url = endpoint + "/" + id;
         columns = response.path("columns")
@@ -46,6 +48,10 @@ public final class Query implements AutoCloseable {
 
     public String getId() {
         return id;
+    }
+
+    public URI getCoordinatorUrl() {
+        return coordinatorUrl;
     }
 
     public List<ResultColumn> getColumns() {

@@ -8,16 +8,19 @@ import dev.zaffre.client.ZaffreClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Phaser;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Runs the clients of a mix, each on a virtual thread. The run's clock starts at construction. */
-public final class MixRunner {
-    private static final String DASHBOARD = "dashboard";
+/**
+ * Runs the clients of a mix, each on a virtual thread. The run's clock starts at construction.
+ *
+ * @param <R> what a client observed of one query
+ */
+public final class MixRunner<R> {
+    public static final String DASHBOARD = "dashboard";
     private static final String ANALYST = "analyst";
     private static final String SLOW_EXPORT = "slow export";
     private static final String FAST_EXPORT = "fast export";
@@ -33,14 +36,15 @@ public final class MixRunner {
     private final ZaffreClient client;
     private final QueryGenerator generator;
     private final MixOptions options;
+    private final ClientRun.Factory<R> runFactory;
+    private final Consumer<R> records;
     private final SplittableRandom clientSeeds;
     private final Deadline start = Deadline.now();
     private final Deadline measurementStart;
     private final Deadline end;
-    /** One party for each running thread, and one for the caller of {@link #awaitRecords}. */
+    /** One party for each running thread, and one for the caller of {@link #awaitClients}. */
     private final Phaser threads = new Phaser(1);
 
-    private final Queue<QueryRecord> records = new ConcurrentLinkedQueue<>();
     private final Map<String, Long> submissionCounts = new ConcurrentHashMap<>();
 
     private interface Task {
@@ -51,13 +55,20 @@ public final class MixRunner {
         void runQuery(RandomGenerator random) throws InterruptedException;
     }
 
-    public MixRunner(ZaffreClient client, QueryGenerator generator, MixOptions options) {
+    MixRunner(ZaffreClient client, QueryGenerator generator, MixOptions options, ClientRun.Factory<R> runFactory, Consumer<R> records) {
+        this.runFactory = runFactory;
+        this.records = records;
         this.client = client;
         this.generator = generator;
         this.options = options;
         clientSeeds = new SplittableRandom(options.seed());
         measurementStart = start.plus(options.warmUp());
         end = measurementStart.plus(options.duration());
+    }
+
+    /** Creates a runner that times each query. Any thread may call {@code records}. */
+    public static MixRunner<QueryRecord> createTimed(ZaffreClient client, QueryGenerator generator, MixOptions options, Consumer<QueryRecord> records) {
+        return new MixRunner<>(client, generator, options, QueryRun::new, records);
     }
 
     public void startClients() {
@@ -86,10 +97,9 @@ public final class MixRunner {
         end.sleepUntilPassed();
     }
 
-    /** Waits until every client has closed its last query, and returns all queries, those of the warm-up included. */
-    public List<QueryRecord> awaitRecords() {
+    /** Waits until every client has closed its last query. */
+    public void awaitClients() {
         threads.arriveAndAwaitAdvance();
-        return List.copyOf(records);
     }
 
     /** A query counts if it arrived after the warm-up. Exports are few and long, so one counts if it was open then. */
@@ -114,10 +124,10 @@ public final class MixRunner {
         for (Deadline arrival = firstArrival; arrival.isBefore(end); arrival = arrival.plus(period)) {
             arrival.sleepUntilPassed();
             for (int tile = 0; tile < TILE_COUNT; tile++) {
-                QueryRun run = createDashboardRun(arrival, random);
+                ClientRun<R> run = createDashboardRun(arrival, random);
                 startThread(() -> {
                     run.read(client);
-                    records.add(run.close());
+                    records.accept(run.close());
                 });
             }
         }
@@ -138,9 +148,9 @@ public final class MixRunner {
         }
     }
 
-    private QueryRun createDashboardRun(Deadline arrival, RandomGenerator random) {
+    private ClientRun<R> createDashboardRun(Deadline arrival, RandomGenerator random) {
         Submission submission = createSubmission(DASHBOARD, drawQuery(DASHBOARD_KINDS, random));
-        return new QueryRun(submission, ReadPlan.DASHBOARD, arrival, arrival.plus(options.timeout()));
+        return runFactory.createRun(submission, ReadPlan.DASHBOARD, arrival, arrival.plus(options.timeout()));
     }
 
     private void runSteadyAnalyst(RandomGenerator random) throws InterruptedException {
@@ -150,7 +160,7 @@ public final class MixRunner {
         ReadPlan plan =
                 drawAnalystPlan(Duration.ofSeconds(1), cancelsAtOnce ? Ending.SUBMISSION : Ending.DEADLINE, random);
         Deadline closeTime = Deadline.after(options.analystPeriod()).limitTo(end);
-        QueryRun run = new QueryRun(createSubmission(ANALYST, query), plan, Deadline.now(), closeTime);
+        ClientRun<R> run = runFactory.createRun(createSubmission(ANALYST, query), plan, Deadline.now(), closeTime);
         Outcome outcome = run.read(client);
         if (outcome == Outcome.COMPLETED) {
             closeTime.sleepUntilPassed();
@@ -161,21 +171,21 @@ public final class MixRunner {
     private void runSaturatingAnalyst(RandomGenerator random) throws InterruptedException {
         Submission submission = createSubmission(ANALYST, drawQuery(ANALYST_KINDS, random));
         ReadPlan plan = drawAnalystPlan(Duration.ofMillis(200), Ending.DEADLINE, random);
-        runAndClose(new QueryRun(submission, plan, Deadline.now(), end));
+        runAndClose(runFactory.createRun(submission, plan, Deadline.now(), end));
     }
 
     private void runExport(String className, ReadPlan plan, RandomGenerator random) throws InterruptedException {
         runAndClose(
-                new QueryRun(createSubmission(className, drawQuery(EXPORT_KINDS, random)), plan, Deadline.now(), end));
+                runFactory.createRun(createSubmission(className, drawQuery(EXPORT_KINDS, random)), plan, Deadline.now(), end));
     }
 
-    private void runAndClose(QueryRun run) throws InterruptedException {
+    private void runAndClose(ClientRun<R> run) throws InterruptedException {
         closeRun(run, run.read(client));
     }
 
     /** Closes in the background, because waiting for the server's timings would slow a closed loop. */
-    private void closeRun(QueryRun run, Outcome outcome) throws InterruptedException {
-        startThread(() -> records.add(run.close()));
+    private void closeRun(ClientRun<R> run, Outcome outcome) throws InterruptedException {
+        startThread(() -> records.accept(run.close()));
         if (outcome == Outcome.REFUSED || outcome == Outcome.FAILED) {
             pause(RETRY_DELAY);
         }

@@ -5,9 +5,7 @@ import dev.zaffre.bench.check.Answer;
 import dev.zaffre.bench.check.Digest;
 import dev.zaffre.bench.load.ReadPlan.Ending;
 import dev.zaffre.bench.workload.WorkloadQuery;
-import dev.zaffre.client.PageFormat;
 import dev.zaffre.client.Query;
-import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
@@ -17,11 +15,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One query from its client's side: call {@link #read}, then {@link #close}. Every request of the load generator goes
- * through this class and its {@link PageReader}.
- */
-final class QueryRun {
+/** Times one query of a benchmark, and checks its pages as they arrive. */
+final class QueryRun implements ClientRun<QueryRecord> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -48,11 +43,11 @@ final class QueryRun {
         this.deadline = deadline;
     }
 
-    /** Submits the query and reads it as the plan says. */
-    Outcome read(ZaffreClient client) throws InterruptedException {
+    @Override
+    public Outcome read(ZaffreClient client) throws InterruptedException {
         submissionMillis = arrival.getElapsedMillis();
         try {
-            query = client.submit(createRequest());
+            query = client.submit(plan.createRequest(submission.sql()));
             if (plan.ending() != Ending.SUBMISSION) {
                 readPages(query);
             }
@@ -64,7 +59,8 @@ final class QueryRun {
     }
 
     /** Collects the server's timings and deletes the query. This is not part of any measured time. */
-    QueryRecord close() throws InterruptedException {
+    @Override
+    public QueryRecord close() throws InterruptedException {
         try (Query closedQuery = query) {
             if (closedQuery != null && plan.ending() != Ending.SUBMISSION && !hasFailed()) {
                 readFinalStatus(closedQuery);
@@ -86,11 +82,6 @@ final class QueryRun {
                 releaseMillis,
                 digest.rowCount(),
                 checkedQuery == null ? null : new Answer(checkedQuery, digest, !Double.isNaN(lastRowMillis)));
-    }
-
-    private QueryRequest createRequest() {
-        boolean hasInlinePage = plan.format() == PageFormat.JSON && plan.ending() == Ending.LAST_ROW;
-        return new QueryRequest(submission.sql(), plan.parallelism() > 1, hasInlinePage ? plan.pageSize() : null);
     }
 
     private void readPages(Query query) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package dev.zaffre.bench.load;
 
 import dev.zaffre.client.PageFormat;
+import dev.zaffre.client.QueryRequest;
 import java.time.Duration;
 
 /**
@@ -28,6 +29,11 @@ public record ReadPlan(PageFormat format, long pageSize, Duration pagePause, int
 
     static ReadPlan ofJson(long pageSize, Duration pagePause, Ending ending) {
         return new ReadPlan(PageFormat.JSON, pageSize, pagePause, 1, ending);
+    }
+
+    QueryRequest createRequest(String sql) {
+        boolean hasInlinePage = format == PageFormat.JSON && ending == Ending.LAST_ROW;
+        return new QueryRequest(sql, parallelism > 1, hasInlinePage ? pageSize : null);
     }
 
     ReadPlan withEnding(Ending newEnding) {

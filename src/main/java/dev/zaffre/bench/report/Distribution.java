@@ -5,7 +5,7 @@ import java.util.stream.DoubleStream;
 /** Exact nearest-rank percentiles. They are NaN if there is no sample. */
 public record Distribution(int sampleCount, double p50, double p99, double max) {
     /** Summarizes the samples that are not NaN. */
-    static Distribution of(DoubleStream samples) {
+    public static Distribution of(DoubleStream samples) {
         double[] sorted =
                 samples.filter(sample -> !Double.isNaN(sample)).sorted().toArray();
         return new Distribution(

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public record MetricsSnapshot(long nanos, Map<String, Map<String, Double>> countersByNode) {
     private static final Logger LOG = LoggerFactory.getLogger(MetricsSnapshot.class);
     private static final Pattern COUNTER = Pattern.compile("^(\\w+_total) ([-+.\\dEe]+)$", Pattern.MULTILINE);
+    private static final Pattern GAUGE = Pattern.compile("^(zaffre_\\w+(?<!_total)) ([-+.\\dEe]+)$", Pattern.MULTILINE);
     private static final int TIMEOUT_MILLIS = 5000;
 
     public static MetricsSnapshot scrape(Map<String, URI> urlsByNode) {
@@ -28,7 +29,7 @@ public record MetricsSnapshot(long nanos, Map<String, Map<String, Double>> count
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             urlsByNode.forEach((nodeId, url) -> executor.execute(() -> {
                 try {
-                    countersByNode.put(nodeId, parseCounters(fetchText(url.resolve("/metrics"))));
+                    countersByNode.put(nodeId, parseCounters(fetchText(url)));
                 } catch (IOException e) {
                     LOG.warn("The report omits the metrics of {}: {}", nodeId, e.toString());
                 }
@@ -37,13 +38,21 @@ public record MetricsSnapshot(long nanos, Map<String, Map<String, Double>> count
         return new MetricsSnapshot(nanos, countersByNode);
     }
 
+    /** Returns the current values of a node's gauges. */
+    public static Map<String, Double> fetchGauges(URI nodeUrl) throws IOException {
+        return parseValues(GAUGE.matcher(fetchText(nodeUrl)));
+    }
+
     static Map<String, Double> parseCounters(String text) {
-        Matcher matcher = COUNTER.matcher(text);
+        return parseValues(COUNTER.matcher(text));
+    }
+
+    private static Map<String, Double> parseValues(Matcher matcher) {
         return matcher.results().collect(toMap(match -> match.group(1), match -> Double.parseDouble(match.group(2))));
     }
 
-    private static String fetchText(URI url) throws IOException {
-        URLConnection connection = url.toURL().openConnection();
+    private static String fetchText(URI nodeUrl) throws IOException {
+        URLConnection connection = nodeUrl.resolve("/metrics").toURL().openConnection();
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
         try (InputStream body = connection.getInputStream()) {

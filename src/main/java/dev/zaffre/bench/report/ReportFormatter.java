@@ -86,13 +86,13 @@ public final class ReportFormatter {
                         .collect(Collectors.joining(", "));
     }
 
-    private static String formatDistribution(Distribution times) {
+    public static String formatDistribution(Distribution times) {
         return times.sampleCount() == 0
                 ? "-"
                 : formatMillis(times.p50()) + " / " + formatMillis(times.p99()) + " / " + formatMillis(times.max());
     }
 
-    private static String formatMillis(double millis) {
+    public static String formatMillis(double millis) {
         if (!Double.isFinite(millis)) {
             return Double.isNaN(millis) ? "-" : "inf";
         }
@@ -100,7 +100,7 @@ public final class ReportFormatter {
     }
 
     @FormatMethod
-    private static String format(String template, @Nullable Object... arguments) {
+    public static String format(String template, @Nullable Object... arguments) {
         return String.format(Locale.ROOT, template, arguments);
     }
 }

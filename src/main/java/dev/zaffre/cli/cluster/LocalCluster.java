@@ -59,17 +59,22 @@ public final class LocalCluster {
     /** Replaces the process of a node, which may be running, paused or gone, and waits until the new one serves. */
     public NodeEntry restartNode(String id) throws IOException, InterruptedException {
         ClusterState.read(stateDirectory).getNode(id);
-        StartingNode startingNode;
+        StartingNode startingNode = relaunchNode(id);
+        awaitServing(List.of(startingNode));
+        return startingNode.entry();
+    }
+
+    /** It is synchronized because a file lock excludes only other processes. */
+    private synchronized StartingNode relaunchNode(String id) throws IOException, InterruptedException {
         try (FileChannel _ = lockState()) {
             ClusterState cluster = ClusterState.read(stateDirectory);
             NodeEntry node = cluster.getNode(id);
             NodeProcess.stopAll(List.of(node));
             Ports.requireFree(node.httpUrl().getPort());
-            startingNode = new NodeLauncher(cluster, countActiveWorkers(cluster)).launchNode(node);
+            StartingNode startingNode = new NodeLauncher(cluster, countActiveWorkers(cluster)).launchNode(node);
             cluster.withNode(startingNode.entry()).write(stateDirectory);
+            return startingNode;
         }
-        awaitServing(List.of(startingNode));
-        return startingNode.entry();
     }
 
     public void stop() throws IOException, InterruptedException {

@@ -36,13 +36,21 @@ public record NodeProcess(NodeEntry node) {
     /** Sends SIGTERM to the nodes, then SIGKILL to those that outlast the grace period, and waits until all are gone. */
     static void stopAll(List<NodeEntry> nodes) throws IOException, InterruptedException {
         List<NodeProcess> processes = nodes.stream().map(NodeProcess::new).toList();
-        processes.forEach(process -> process.sendSignal(/* isForced= */ process.isPaused()));
+        processes.forEach(process -> process.terminate(/* isForced= */ process.isPaused()));
         if (!awaitExit(processes, GRACE_PERIOD)) {
-            processes.forEach(process -> process.sendSignal(/* isForced= */ true));
+            processes.forEach(process -> process.terminate(/* isForced= */ true));
             if (!awaitExit(processes, KILL_TIMEOUT)) {
                 throw new IOException("Some nodes still run " + KILL_TIMEOUT.toSeconds() + " s after SIGKILL");
             }
         }
+    }
+
+    /** Sends a signal by its name, such as STOP. The JDK can send only SIGTERM and SIGKILL. */
+    void sendSignal(String name) throws IOException, InterruptedException {
+        if (!isRunning()) {
+            throw new IOException(node.id() + " has exited (log: " + node.logFile() + ")");
+        }
+        new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.pid()).inheritIO().start().waitFor();
     }
 
     public State probeState() {
@@ -96,7 +104,7 @@ public record NodeProcess(NodeEntry node) {
                 && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
     }
 
-    private void sendSignal(boolean isForced) {
+    private void terminate(boolean isForced) {
         ProcessHandle.of(node.pid())
                 .filter(_ -> isRunning())
                 .ifPresent(isForced ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);

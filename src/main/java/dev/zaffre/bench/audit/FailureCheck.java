@@ -1,0 +1,80 @@
+package dev.zaffre.bench.audit;
+
+import dev.zaffre.bench.audit.Violation.Guarantee;
+import dev.zaffre.bench.history.Fault;
+import dev.zaffre.bench.history.Fault.Target;
+import dev.zaffre.bench.history.History;
+import dev.zaffre.bench.history.Interval;
+import dev.zaffre.bench.history.QueryTrace;
+import dev.zaffre.bench.history.Request;
+import dev.zaffre.bench.history.Request.Failure;
+import dev.zaffre.bench.history.Request.NotReady;
+import dev.zaffre.bench.history.Request.Operation;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Checks promises 3 and 5, recovery and hangs: every error needs a fault that permits it, and every wait ends. */
+record FailureCheck(History history) {
+    /** A query that lacks workers or data must fail within this time. */
+    private static final Duration FAILURE_LIMIT = Duration.ofSeconds(30);
+
+    Stream<Violation> findViolations(QueryTrace trace) {
+        return Stream.concat(
+                trace.findFailure().flatMap(request -> checkFailure(trace, request)).stream(), findHang(trace).stream());
+    }
+
+    private Optional<Violation> checkFailure(QueryTrace trace, Request request) {
+        String code = ((Failure) request.response()).code();
+        Interval time = new Interval(trace.getLifetime().startMs(), request.time().endMs());
+        boolean wasSpooled = trace.findSpooledMs().orElse(Long.MAX_VALUE) <= time.endMs();
+        if (history.findFaults(time).stream().anyMatch(fault -> permitsError(fault, trace, code, wasSpooled))) {
+            return Optional.empty();
+        }
+        if (wasSpooled) {
+            return Optional.of(Violation.of(Guarantee.SPOOLED_RESULT, trace, request, "An error after SPOOLED"));
+        }
+        Guarantee guarantee = switch (code) {
+            case "BUSY", "MEMORY_LIMIT_EXCEEDED", "PAGE_TOO_LARGE", "QUERY_EXPIRED", "CANCELLED" -> Guarantee.ADMISSION;
+            case Failure.INVALID_RESPONSE -> Guarantee.EXACT_ROWS;
+            default -> Guarantee.RECOVERY;
+        };
+        return Optional.of(Violation.of(guarantee, trace, request, "No fault permits this error"));
+    }
+
+    private boolean permitsError(Fault fault, QueryTrace trace, String code, boolean wasSpooled) {
+        boolean hitsCoordinator = history.hitsCoordinator(fault, trace);
+        boolean isOutage = !wasSpooled && (hitsCoordinator || fault.target() == Target.OUTAGE);
+        return switch (code) {
+            case Failure.CONNECTION_FAILED -> hitsCoordinator;
+            case "QUERY_NOT_FOUND" -> hitsCoordinator && fault.kind().endsProcess();
+            case "DATA_UNAVAILABLE" -> isOutage;
+            case "LOOKUP_FAILED" -> isOutage || (!wasSpooled && fault.target() == Target.SIMULATOR);
+            case "WORKER_LOST" ->
+                isOutage || (!wasSpooled && fault.target() == Target.WORKER && trace.streamPages().findAny().isPresent());
+            default -> false;
+        };
+    }
+
+    /** A wait runs from a request until the response, and goes on while fetches answer that the page is not ready. */
+    private Optional<Violation> findHang(QueryTrace trace) {
+        long startMs = 0;
+        boolean isWaiting = false;
+        for (Request request : trace.requests()) {
+            if (!isWaiting || request.operation() != Operation.FETCH) {
+                startMs = request.time().startMs();
+            }
+            Interval wait = new Interval(startMs, request.time().endMs());
+            if (wait.getDurationMs() >= history.header().timeoutMs() || isLongInOutage(wait)) {
+                return Optional.of(Violation.of(Guarantee.NO_HANG, trace, request, "A wait of " + wait.getDurationMs() + " ms"));
+            }
+            isWaiting = request.response() instanceof NotReady || request.operation() == Operation.SUBMIT;
+        }
+        return Optional.empty();
+    }
+
+    private boolean isLongInOutage(Interval wait) {
+        return history.faults().stream()
+                .anyMatch(fault -> fault.target() == Target.OUTAGE && fault.time().getOverlapMs(wait) > FAILURE_LIMIT.toMillis());
+    }
+}

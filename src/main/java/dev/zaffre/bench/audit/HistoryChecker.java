@@ -1,0 +1,34 @@
+package dev.zaffre.bench.audit;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.zaffre.bench.audit.Violation.Guarantee;
+import dev.zaffre.bench.check.Oracle;
+import dev.zaffre.bench.data.Dataset;
+import dev.zaffre.bench.history.History;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Checks a history against the guarantees. It needs neither the cluster nor the data files. */
+public final class HistoryChecker {
+    private HistoryChecker() {}
+
+    /** Returns the violations in the order of their times. */
+    public static List<Violation> findViolations(History history) {
+        RowCheck rows = new RowCheck(new Oracle(Dataset.create(history.header().dataset())));
+        FailureCheck failures = new FailureCheck(history);
+        ReleaseCheck releases = new ReleaseCheck(history);
+        List<Violation> ofQueries = history.queries().parallelStream()
+                .flatMap(trace -> Stream.of(rows.findViolations(trace), failures.findViolations(trace), releases.findLateRelease(trace))
+                        .flatMap(Function.identity()))
+                .toList();
+        Stream<Violation> ofFaults = history.faults().stream()
+                .filter(fault -> fault.error() != null)
+                .map(fault -> new Violation(Guarantee.RECOVERY, fault.time().endMs(), fault.getLabel() + ": " + fault.error()));
+        return Stream.of(ofQueries.stream(), ofFaults, releases.findLeaks())
+                .flatMap(Function.identity())
+                .sorted(comparingLong(Violation::timeMs))
+                .toList();
+    }
+}

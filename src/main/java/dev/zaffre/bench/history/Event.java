@@ -1,0 +1,7 @@
+package dev.zaffre.bench.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** One line of a history file. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Event permits Header, QueryTrace, Fault, Sample {}

@@ -1,0 +1,182 @@
+package dev.zaffre.bench.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.zaffre.bench.check.Digest;
+import dev.zaffre.bench.history.HistoryClock;
+import dev.zaffre.bench.history.Interval;
+import dev.zaffre.bench.history.QueryTrace;
+import dev.zaffre.bench.history.Request;
+import dev.zaffre.bench.history.Request.Accepted;
+import dev.zaffre.bench.history.Request.Failure;
+import dev.zaffre.bench.history.Request.NotReady;
+import dev.zaffre.bench.history.Request.Operation;
+import dev.zaffre.bench.history.Request.Response;
+import dev.zaffre.bench.history.Request.Rows;
+import dev.zaffre.bench.history.Request.Status;
+import dev.zaffre.bench.load.ReadPlan.Ending;
+import dev.zaffre.bench.workload.WorkloadQuery;
+import dev.zaffre.client.FetchRequest;
+import dev.zaffre.client.PageDecoder;
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryStatus;
+import dev.zaffre.client.QueryStatus.State;
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the requests of one query, and judges none of them. So that a checker can, it goes beyond its plan: it polls
+ * the status until SPOOLED, repeats some fetches, waits up to {@code timeout} for a page even after the deadline, and
+ * then reads the rest of an export without pauses.
+ */
+final class RecordedRun implements ClientRun<QueryTrace> {
+    private static final int PAGES_PER_REPEATED_FETCH = 8;
+    private static final Duration RELEASE_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final int RELEASE_POLL_LIMIT = 6;
+
+    private final Submission submission;
+    private final Deadline arrival;
+    private final Deadline deadline;
+    private final Duration timeout;
+    private final List<Request> requests = new ArrayList<>();
+
+    private ReadPlan plan;
+    private long limit;
+    private @Nullable Query query;
+
+    private interface Call {
+        Response send() throws IOException;
+    }
+
+    RecordedRun(Submission submission, ReadPlan plan, Deadline arrival, Deadline deadline, Duration timeout) {
+        this.submission = submission;
+        this.plan = plan;
+        this.arrival = arrival;
+        this.deadline = deadline;
+        this.timeout = timeout;
+        limit = plan.pageSize();
+    }
+
+    @Override
+    public Outcome read(ZaffreClient client) throws InterruptedException {
+        Response response = sendRequest(Operation.SUBMIT, 0, 0, () -> {
+            query = client.submit(plan.createRequest(submission.sql()));
+            return new Accepted();
+        });
+        if (query == null) {
+            return hasError(response, ErrorCode.BUSY) ? Outcome.REFUSED : Outcome.FAILED;
+        }
+        return plan.ending() == Ending.SUBMISSION ? Outcome.CLOSED : readPages(query);
+    }
+
+    @Override
+    public QueryTrace close() throws InterruptedException {
+        Query closedQuery = query;
+        if (closedQuery != null) {
+            for (int poll = 0; poll < RELEASE_POLL_LIMIT && isAwaitingRelease(fetchStatus(closedQuery)); poll++) {
+                Thread.sleep(RELEASE_POLL_INTERVAL);
+            }
+            sendRequest(Operation.DELETE, 0, 0, () -> {
+                closedQuery.close();
+                return new Accepted();
+            });
+        }
+        return new QueryTrace(
+                submission.className(),
+                submission.checkedQuery(),
+                HistoryClock.toMillis(arrival.nanos()),
+                closedQuery == null ? null : closedQuery.getCoordinatorUrl(),
+                closedQuery == null ? null : closedQuery.getId(),
+                requests);
+    }
+
+    private Outcome readPages(Query query) throws InterruptedException {
+        boolean isSpooled = false;
+        long offset = 0;
+        for (int pageCount = 1; awaitPage(query, offset) instanceof Rows page; pageCount++) {
+            if (page.isEnd() || page.rowCount() == 0) {
+                return Outcome.COMPLETED;
+            }
+            isSpooled = isSpooled || (fetchStatus(query) instanceof Status status && status.state() == State.SPOOLED);
+            Deadline.after(plan.pagePause()).limitTo(deadline).sleepUntilPassed();
+            if (pageCount % PAGES_PER_REPEATED_FETCH == 1 && !(awaitPage(query, offset) instanceof Rows)) {
+                break;
+            }
+            offset += page.rowCount();
+            if (deadline.hasPassed() && !plan.equals(ReadPlan.FAST_EXPORT)) {
+                WorkloadQuery checkedQuery = submission.checkedQuery();
+                if (checkedQuery == null || !checkedQuery.kind().isExport()) {
+                    return Outcome.CLOSED;
+                }
+                plan = ReadPlan.FAST_EXPORT;
+                limit = plan.pageSize();
+            }
+        }
+        return Outcome.FAILED;
+    }
+
+    /** Fetches until the page or an error arrives or the timeout passes. It halves a limit that is too large. */
+    private Response awaitPage(Query query, long offset) {
+        Deadline pageDeadline = Deadline.after(timeout);
+        PageDecoder<Digest> decoder = submission.getDigestMode().createDecoder(plan.format(), query.getColumns(), offset);
+        while (true) {
+            FetchRequest fetch = FetchRequest.of(offset, limit);
+            Response response = sendRequest(Operation.FETCH, offset, limit, () -> query.tryFetchPage(fetch, decoder)
+                    .<Response>map(page -> new Rows(page.rowCount(), page.isEndOfResults(), page.content()))
+                    .orElseGet(NotReady::new));
+            if (hasError(response, ErrorCode.PAGE_TOO_LARGE) && limit > 1) {
+                limit /= 2;
+            } else if (!(response instanceof NotReady) || pageDeadline.hasPassed()) {
+                return response;
+            }
+        }
+    }
+
+    private Response fetchStatus(Query query) {
+        return sendRequest(Operation.STATUS, 0, 0, () -> {
+            QueryStatus status = query.fetchStatus();
+            if (status.state() == State.FAILED) {
+                return new Failure(status.error().path("code").asText(), status.error().path("message").asText());
+            }
+            JsonNode statistics = status.statistics();
+            return new Status(
+                    status.state(),
+                    status.rowCount(),
+                    readMillis(statistics.path("spooled_after_ms")),
+                    readMillis(statistics.path("released_after_ms")));
+        });
+    }
+
+    private Response sendRequest(Operation operation, long offset, long rowLimit, Call call) {
+        long startMs = HistoryClock.getMillis();
+        Response response;
+        try {
+            response = call.send();
+        } catch (ZaffreException e) {
+            response = new Failure(e.getCode().name(), String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            response = new Failure(Failure.CONNECTION_FAILED, e.toString());
+        } catch (RuntimeException e) {
+            response = new Failure(Failure.INVALID_RESPONSE, e.toString());
+        }
+        requests.add(new Request(operation, offset, rowLimit, Interval.since(startMs), response));
+        return response;
+    }
+
+    private static boolean isAwaitingRelease(Response response) {
+        return response instanceof Status status && status.state() == State.SPOOLED && status.releasedAfterMs() == null;
+    }
+
+    private static boolean hasError(Response response, ErrorCode code) {
+        return response instanceof Failure failure && failure.code().equals(code.name());
+    }
+
+    private static @Nullable Long readMillis(JsonNode value) {
+        return value.isNumber() ? (long) Math.ceil(value.asDouble()) : null;
+    }
+}
