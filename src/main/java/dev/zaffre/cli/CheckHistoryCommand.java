@@ -15,7 +15,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "check-history", description = "Check a history that 'bench faults' recorded.")
 final class CheckHistoryCommand implements Callable<Integer> {
-    @Parameters(arity = "1..*", paramLabel = "FILE", description = "The history, and any files of faults that were injected from outside.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "The history, and any files of faults that were injected from outside.")
     List<Path> files;
 
     @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")

@@ -44,10 +44,18 @@ final class FaultsCommand extends BenchCommand.Steady {
             description = "The nodes that fail, one at a time; 'outage' hits several or all workers and simulators.")
     List<Target> targets;
 
-    @Option(names = "--fault-gap", paramLabel = "DURATION", defaultValue = "5s", description = "The mean time from a recovery to the next fault.")
+    @Option(
+            names = "--fault-gap",
+            paramLabel = "DURATION",
+            defaultValue = "5s",
+            description = "The mean time from a recovery to the next fault.")
     Duration meanGap;
 
-    @Option(names = "--max-fault-duration", paramLabel = "DURATION", defaultValue = "15s", description = "The longest time for which a node stays paused or dead.")
+    @Option(
+            names = "--max-fault-duration",
+            paramLabel = "DURATION",
+            defaultValue = "15s",
+            description = "The longest time for which a node stays paused or dead.")
     Duration maxDuration;
 
     @Option(names = "--overlap", description = "Let faults of different roles overlap.")
@@ -69,7 +77,8 @@ final class FaultsCommand extends BenchCommand.Steady {
                 recorder.recordRun(options, Thread::sleep);
                 return ExitCode.OK;
             }
-            FaultSchedule.Options schedule = new FaultSchedule.Options(options.seed(), kinds, targets, meanGap, maxDuration);
+            FaultSchedule.Options schedule =
+                    new FaultSchedule.Options(options.seed(), kinds, targets, meanGap, maxDuration);
             try (FaultInjector injector = new FaultInjector(stateDirectory, schedule, isOverlapping, fault -> {
                 history.accept(fault);
                 printFault(fault);
@@ -83,6 +92,9 @@ final class FaultsCommand extends BenchCommand.Steady {
     private static void printFault(Fault fault) {
         System.out.printf(
                 "%s %s of %s for %d ms%n",
-                Instant.ofEpochMilli(fault.time().startMs()), fault.getLabel(), String.join(", ", fault.nodes()), fault.time().getDurationMs());
+                Instant.ofEpochMilli(fault.time().startMs()),
+                fault.getLabel(),
+                String.join(", ", fault.nodes()),
+                fault.time().getDurationMs());
     }
 }

@@ -20,7 +20,8 @@ public final class AuditFormatter {
                 .append("\nIn the 10 s after each fault; dashboard milliseconds as p50 / p99 / max:\n")
                 .append(formatImpacts(report))
                 .append(format("%nErrors: %s%n", report.errors().isEmpty() ? "none" : report.errors()))
-                .append(format("Pages of SPOOLED results fetched during outages: %,d%n", report.spooledPagesInOutages()));
+                .append(format(
+                        "Pages of SPOOLED results fetched during outages: %,d%n", report.spooledPagesInOutages()));
         for (Guarantee guarantee : Guarantee.values()) {
             List<Violation> violations = report.violations().stream()
                     .filter(violation -> violation.guarantee() == guarantee)
@@ -28,16 +29,20 @@ public final class AuditFormatter {
             text.append(format("%s: %s%n", guarantee, violations.isEmpty() ? "ok" : violations.size() + " VIOLATIONS"));
             violations.stream()
                     .limit(PRINTED_VIOLATION_LIMIT)
-                    .forEach(violation -> text.append(format("    %s %s%n", Instant.ofEpochMilli(violation.timeMs()), violation.evidence())));
+                    .forEach(violation -> text.append(
+                            format("    %s %s%n", Instant.ofEpochMilli(violation.timeMs()), violation.evidence())));
         }
         return text.append(format(
                         "%,d queries, %,d faults, %,d violations%n",
-                        report.queryCount(), report.faultCount(), report.violations().size()))
+                        report.queryCount(),
+                        report.faultCount(),
+                        report.violations().size()))
                 .toString();
     }
 
     private static String formatClasses(AuditReport report) {
-        return new TextTable(List.of("class", "submitted", "completed", "resumed", "refused", "failed"), index -> index > 0)
+        return new TextTable(
+                        List.of("class", "submitted", "completed", "resumed", "refused", "failed"), index -> index > 0)
                 .formatRows(report.classes().stream()
                         .map(row -> List.of(
                                 row.name(),
@@ -50,7 +55,8 @@ public final class AuditFormatter {
     }
 
     private static String formatImpacts(AuditReport report) {
-        List<String> header = List.of("fault", "count", "queries", "failed", "failed dashboards", "dashboard", "worst p99");
+        List<String> header =
+                List.of("fault", "count", "queries", "failed", "failed dashboards", "dashboard", "worst p99");
         return new TextTable(header, index -> index > 0)
                 .formatRows(report.impacts().stream()
                         .map(row -> List.of(

@@ -63,11 +63,13 @@ public record AuditReport(
 
     public static AuditReport create(History history) {
         List<QueryTrace> queries = history.queries();
-        List<ClassCounts> classes = queries.stream().collect(groupingBy(QueryTrace::className, TreeMap::new, toList())).entrySet().stream()
-                .map(entry -> countClass(history, entry.getKey(), entry.getValue()))
-                .toList();
-        Stream<FaultImpact> impacts = history.faults().stream().collect(groupingBy(Fault::getLabel, TreeMap::new, toList())).values().stream()
-                .map(faults -> measureImpact(queries, faults));
+        List<ClassCounts> classes =
+                queries.stream().collect(groupingBy(QueryTrace::className, TreeMap::new, toList())).entrySet().stream()
+                        .map(entry -> countClass(history, entry.getKey(), entry.getValue()))
+                        .toList();
+        Stream<FaultImpact> impacts =
+                history.faults().stream().collect(groupingBy(Fault::getLabel, TreeMap::new, toList())).values().stream()
+                        .map(faults -> measureImpact(queries, faults));
         return new AuditReport(
                 queries.size(),
                 history.faults().size(),
@@ -75,8 +77,11 @@ public record AuditReport(
                 Stream.concat(Stream.of(measureBaseline(history)), impacts).toList(),
                 queries.stream()
                         .flatMap(trace -> findFailureBeforeLastRow(trace).stream())
-                        .collect(groupingBy(request -> ((Failure) request.response()).code(), TreeMap::new, counting())),
-                queries.stream().mapToLong(trace -> countSpooledPagesInOutages(history, trace)).sum(),
+                        .collect(
+                                groupingBy(request -> ((Failure) request.response()).code(), TreeMap::new, counting())),
+                queries.stream()
+                        .mapToLong(trace -> countSpooledPagesInOutages(history, trace))
+                        .sum(),
                 HistoryChecker.findViolations(history));
     }
 
@@ -105,24 +110,37 @@ public record AuditReport(
     private static FaultImpact measureBaseline(History history) {
         List<QueryTrace> traces = history.queries().stream()
                 .filter(trace -> trace.arrivalMs() >= history.header().warmUpEndMs())
-                .filter(trace -> history.faults().stream().noneMatch(fault -> getExtent(fault).overlaps(trace.getLifetime())))
+                .filter(trace -> history.faults().stream()
+                        .noneMatch(fault -> getExtent(fault).overlaps(trace.getLifetime())))
                 .toList();
         Distribution times = summarizeDashboards(traces.stream());
-        List<QueryTrace> failed = traces.stream().filter(trace -> findFailureBeforeLastRow(trace).isPresent()).toList();
-        return new FaultImpact("none", 0, traces.size(), failed.size(), countTraces(failed, AuditReport::isDashboard), times, times.p99());
+        List<QueryTrace> failed = traces.stream()
+                .filter(trace -> findFailureBeforeLastRow(trace).isPresent())
+                .toList();
+        return new FaultImpact(
+                "none",
+                0,
+                traces.size(),
+                failed.size(),
+                countTraces(failed, AuditReport::isDashboard),
+                times,
+                times.p99());
     }
 
     private static FaultImpact measureImpact(List<QueryTrace> queries, List<Fault> faults) {
         long queryCount = faults.stream()
-                .mapToLong(fault -> countTraces(queries, trace -> getWindow(fault).overlaps(trace.getLifetime())))
+                .mapToLong(
+                        fault -> countTraces(queries, trace -> getWindow(fault).overlaps(trace.getLifetime())))
                 .sum();
         List<QueryTrace> failed = queries.stream()
                 .filter(trace -> findFailureBeforeLastRow(trace)
-                        .filter(request -> faults.stream().anyMatch(fault -> getExtent(fault).overlaps(request.time())))
+                        .filter(request -> faults.stream()
+                                .anyMatch(fault -> getExtent(fault).overlaps(request.time())))
                         .isPresent())
                 .toList();
-        Distribution windowP99s = Distribution.of(
-                faults.stream().mapToDouble(fault -> summarizeDashboards(streamArrivals(queries, fault)).p99()));
+        Distribution windowP99s = Distribution.of(faults.stream()
+                .mapToDouble(fault ->
+                        summarizeDashboards(streamArrivals(queries, fault)).p99()));
         return new FaultImpact(
                 faults.getFirst().getLabel(),
                 faults.size(),
@@ -136,14 +154,16 @@ public record AuditReport(
     private static long countSpooledPagesInOutages(History history, QueryTrace trace) {
         long spooledMs = trace.findSpooledMs().orElse(Long.MAX_VALUE);
         return history.faults().stream()
-                .filter(fault -> fault.target() == Target.OUTAGE && spooledMs < fault.time().startMs())
+                .filter(fault -> fault.target() == Target.OUTAGE
+                        && spooledMs < fault.time().startMs())
                 .flatMap(fault -> trace.streamPages().filter(page -> page.time().overlaps(fault.time())))
                 .count();
     }
 
     private static Stream<QueryTrace> streamArrivals(List<QueryTrace> queries, Fault fault) {
         Interval window = getWindow(fault);
-        return queries.stream().filter(trace -> trace.arrivalMs() >= window.startMs() && trace.arrivalMs() < window.endMs());
+        return queries.stream()
+                .filter(trace -> trace.arrivalMs() >= window.startMs() && trace.arrivalMs() < window.endMs());
     }
 
     private static Distribution summarizeDashboards(Stream<QueryTrace> traces) {
@@ -163,7 +183,9 @@ public record AuditReport(
 
     /** Returns the fault's time together with its window. */
     private static Interval getExtent(Fault fault) {
-        return new Interval(fault.time().startMs(), Math.max(fault.time().endMs(), getWindow(fault).endMs()));
+        return new Interval(
+                fault.time().startMs(),
+                Math.max(fault.time().endMs(), getWindow(fault).endMs()));
     }
 
     private static boolean isDashboard(QueryTrace trace) {

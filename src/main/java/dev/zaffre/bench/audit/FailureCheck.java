@@ -21,12 +21,14 @@ record FailureCheck(History history) {
 
     Stream<Violation> findViolations(QueryTrace trace) {
         return Stream.concat(
-                trace.findFailure().flatMap(request -> checkFailure(trace, request)).stream(), findHang(trace).stream());
+                trace.findFailure().flatMap(request -> checkFailure(trace, request)).stream(),
+                findHang(trace).stream());
     }
 
     private Optional<Violation> checkFailure(QueryTrace trace, Request request) {
         String code = ((Failure) request.response()).code();
-        Interval time = new Interval(trace.getLifetime().startMs(), request.time().endMs());
+        Interval time =
+                new Interval(trace.getLifetime().startMs(), request.time().endMs());
         boolean wasSpooled = trace.findSpooledMs().orElse(Long.MAX_VALUE) <= time.endMs();
         if (history.findFaults(time).stream().anyMatch(fault -> permitsError(fault, trace, code, wasSpooled))) {
             return Optional.empty();
@@ -51,7 +53,10 @@ record FailureCheck(History history) {
             case "DATA_UNAVAILABLE" -> isOutage;
             case "LOOKUP_FAILED" -> isOutage || (!wasSpooled && fault.target() == Target.SIMULATOR);
             case "WORKER_LOST" ->
-                isOutage || (!wasSpooled && fault.target() == Target.WORKER && trace.streamPages().findAny().isPresent());
+                isOutage
+                        || (!wasSpooled
+                                && fault.target() == Target.WORKER
+                                && trace.streamPages().findAny().isPresent());
             default -> false;
         };
     }
@@ -66,7 +71,8 @@ record FailureCheck(History history) {
             }
             Interval wait = new Interval(startMs, request.time().endMs());
             if (wait.getDurationMs() >= history.header().timeoutMs() || isLongInOutage(wait)) {
-                return Optional.of(Violation.of(Guarantee.NO_HANG, trace, request, "A wait of " + wait.getDurationMs() + " ms"));
+                return Optional.of(
+                        Violation.of(Guarantee.NO_HANG, trace, request, "A wait of " + wait.getDurationMs() + " ms"));
             }
             isWaiting = request.response() instanceof NotReady || request.operation() == Operation.SUBMIT;
         }
@@ -75,6 +81,7 @@ record FailureCheck(History history) {
 
     private boolean isLongInOutage(Interval wait) {
         return history.faults().stream()
-                .anyMatch(fault -> fault.target() == Target.OUTAGE && fault.time().getOverlapMs(wait) > FAILURE_LIMIT.toMillis());
+                .anyMatch(fault ->
+                        fault.target() == Target.OUTAGE && fault.time().getOverlapMs(wait) > FAILURE_LIMIT.toMillis());
     }
 }

@@ -20,12 +20,16 @@ public final class HistoryChecker {
         FailureCheck failures = new FailureCheck(history);
         ReleaseCheck releases = new ReleaseCheck(history);
         List<Violation> ofQueries = history.queries().parallelStream()
-                .flatMap(trace -> Stream.of(rows.findViolations(trace), failures.findViolations(trace), releases.findLateRelease(trace))
+                .flatMap(trace -> Stream.of(
+                                rows.findViolations(trace),
+                                failures.findViolations(trace),
+                                releases.findLateRelease(trace))
                         .flatMap(Function.identity()))
                 .toList();
         Stream<Violation> ofFaults = history.faults().stream()
                 .filter(fault -> fault.error() != null)
-                .map(fault -> new Violation(Guarantee.RECOVERY, fault.time().endMs(), fault.getLabel() + ": " + fault.error()));
+                .map(fault -> new Violation(
+                        Guarantee.RECOVERY, fault.time().endMs(), fault.getLabel() + ": " + fault.error()));
         return Stream.of(ofQueries.stream(), ofFaults, releases.findLeaks())
                 .flatMap(Function.identity())
                 .sorted(comparingLong(Violation::timeMs))

@@ -28,7 +28,8 @@ import java.util.function.Consumer;
  * attributed to queries, so a run ends with two periods in which they must be zero: one with a single export that is
  * SPOOLED but unread, and one without any query.
  */
-public record HistoryRecorder(ZaffreClient client, DatasetSpec dataset, Map<String, URI> urlsByNode, Consumer<Event> history) {
+public record HistoryRecorder(
+        ZaffreClient client, DatasetSpec dataset, Map<String, URI> urlsByNode, Consumer<Event> history) {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
     private static final Duration CHECKED_PERIOD = SAMPLE_INTERVAL.multipliedBy(3);
     private static final int IDLE_EXPORT_ROW_COUNT = 20_000;
@@ -43,7 +44,8 @@ public record HistoryRecorder(ZaffreClient client, DatasetSpec dataset, Map<Stri
         history.accept(new Header(dataset, options.seed(), options.timeout().toMillis(), warmUpEndMs, urlsByNode));
         QueryGenerator generator = new QueryGenerator(dataset);
         RecordingClient recordingClient = new RecordingClient(client, options.timeout(), history);
-        try (ScheduledExecutorService sampler = Executors.newScheduledThreadPool(urlsByNode.size(), Thread.ofVirtual().factory())) {
+        try (ScheduledExecutorService sampler = Executors.newScheduledThreadPool(
+                urlsByNode.size(), Thread.ofVirtual().factory())) {
             urlsByNode.forEach((node, url) -> {
                 var _ = sampler.scheduleWithFixedDelay(
                         () -> recordSample(node, url), 0, SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);

@@ -25,10 +25,16 @@ record ReleaseCheck(History history) {
     static final Duration DELETION_LIMIT = Duration.ofSeconds(1);
 
     private static final Duration RELEASE_LIMIT = Duration.ofSeconds(5);
-    private static final List<String> EXECUTION_GAUGES =
-            List.of("zaffre_query_memory_bytes", "zaffre_active_tasks", "zaffre_root_memory_bytes", "zaffre_lookup_buffer_bytes");
-    private static final List<String> SPOOL_GAUGES =
-            List.of("zaffre_spool_memory_bytes", "zaffre_spool_disk_bytes", "zaffre_spool_committed_bytes", "zaffre_open_queries");
+    private static final List<String> EXECUTION_GAUGES = List.of(
+            "zaffre_query_memory_bytes",
+            "zaffre_active_tasks",
+            "zaffre_root_memory_bytes",
+            "zaffre_lookup_buffer_bytes");
+    private static final List<String> SPOOL_GAUGES = List.of(
+            "zaffre_spool_memory_bytes",
+            "zaffre_spool_disk_bytes",
+            "zaffre_spool_committed_bytes",
+            "zaffre_open_queries");
 
     /** A worker that is paused or cut off cannot acknowledge a release, so only the gauges cover such queries. */
     Stream<Violation> findLateRelease(QueryTrace trace) {
@@ -36,7 +42,8 @@ record ReleaseCheck(History history) {
                 .filter(request -> getReleaseDelayMs(trace, request) > RELEASE_LIMIT.toMillis())
                 .limit(1)
                 .filter(request -> {
-                    Interval time = new Interval(trace.getLifetime().startMs(), trace.findSpooledMs().orElseThrow());
+                    Interval time = new Interval(
+                            trace.getLifetime().startMs(), trace.findSpooledMs().orElseThrow());
                     return history.findFaults(time.extendBy(RELEASE_LIMIT)).stream()
                             .allMatch(fault -> fault.kind().endsProcess() || fault.target() == Fault.Target.SIMULATOR);
                 })
@@ -47,15 +54,16 @@ record ReleaseCheck(History history) {
         List<Sample> samplesWithoutExecution = selectSamplesOutside(Stream.concat(
                 history.queries().stream().map(trace -> getExecutionTime(trace).extendBy(RELEASE_LIMIT)),
                 history.faults().stream().map(fault -> fault.time().extendBy(LEASE_LIMIT))));
-        List<Sample> samplesWithoutQueries =
-                selectSamplesOutside(history.queries().stream().map(trace -> trace.getLifetime().extendBy(DELETION_LIMIT)));
+        List<Sample> samplesWithoutQueries = selectSamplesOutside(
+                history.queries().stream().map(trace -> trace.getLifetime().extendBy(DELETION_LIMIT)));
         return history.header().urlsByNode().keySet().stream()
                 .flatMap(node -> Stream.concat(
                         findLeak(node, samplesWithoutExecution, EXECUTION_GAUGES, "running"),
                         findLeak(node, samplesWithoutQueries, SPOOL_GAUGES, "open")));
     }
 
-    private Stream<Violation> findLeak(String node, List<Sample> idleSamples, List<String> gaugeNames, String queryState) {
+    private Stream<Violation> findLeak(
+            String node, List<Sample> idleSamples, List<String> gaugeNames, String queryState) {
         long warmUpEndMs = history.header().warmUpEndMs();
         List<Sample> samples = idleSamples.stream()
                 .filter(sample -> sample.node().equals(node) && sample.time().startMs() >= warmUpEndMs)
@@ -71,19 +79,22 @@ record ReleaseCheck(History history) {
                         .map(sample -> new Violation(
                                 Guarantee.RELEASE,
                                 sample.time().endMs(),
-                                "%s has %s = %.0f while no query is %s".formatted(node, name, sample.gauges().get(name), queryState))));
+                                "%s has %s = %.0f while no query is %s"
+                                        .formatted(node, name, sample.gauges().get(name), queryState))));
     }
 
     private List<Sample> selectSamplesOutside(Stream<Interval> intervals) {
         NavigableMap<Long, Long> latestEndByStart = new TreeMap<>();
         long latestEndMs = Long.MIN_VALUE;
-        for (Interval interval : intervals.sorted(comparingLong(Interval::startMs)).toList()) {
+        for (Interval interval :
+                intervals.sorted(comparingLong(Interval::startMs)).toList()) {
             latestEndMs = Math.max(latestEndMs, interval.endMs());
             latestEndByStart.put(interval.startMs(), latestEndMs);
         }
         return history.samples().stream()
                 .filter(sample -> {
-                    Map.Entry<Long, Long> earlier = latestEndByStart.floorEntry(sample.time().endMs());
+                    Map.Entry<Long, Long> earlier =
+                            latestEndByStart.floorEntry(sample.time().endMs());
                     return earlier == null || earlier.getValue() < sample.time().startMs();
                 })
                 .toList();

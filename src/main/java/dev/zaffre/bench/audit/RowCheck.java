@@ -40,14 +40,17 @@ record RowCheck(Oracle oracle) {
         for (Request request : pages) {
             Rows page = (Rows) request.response();
             long minimumRowCount = page.isEnd() ? Math.min(1, request.offset()) : request.limit();
-            if (page.rowCount() != page.digest().rowCount() || page.rowCount() < minimumRowCount || page.rowCount() > request.limit()) {
+            if (page.rowCount() != page.digest().rowCount()
+                    || page.rowCount() < minimumRowCount
+                    || page.rowCount() > request.limit()) {
                 return Optional.of(Violation.of(Guarantee.EXACT_PAGES, trace, request, "Wrong page size"));
             }
             if (previous != null
                     && previous.offset() == request.offset()
                     && previous.limit() == request.limit()
                     && !previous.response().equals(page)) {
-                return Optional.of(Violation.of(Guarantee.EXACT_PAGES, trace, request, "A repeated fetch returned other rows"));
+                return Optional.of(
+                        Violation.of(Guarantee.EXACT_PAGES, trace, request, "A repeated fetch returned other rows"));
             }
             previous = request;
         }
@@ -63,11 +66,15 @@ record RowCheck(Oracle oracle) {
                         && page.isEnd() != (request.offset() + page.rowCount() >= resultRowCount))
                 .findFirst()
                 .map(request -> Violation.of(
-                        Guarantee.EXACT_PAGES, trace, request, "Wrong end flag for a result of " + resultRowCount + " rows"));
+                        Guarantee.EXACT_PAGES,
+                        trace,
+                        request,
+                        "Wrong end flag for a result of " + resultRowCount + " rows"));
     }
 
     /** Compares each page of an ordered result, and the sum of the pages of any complete result. */
-    private static Optional<Violation> findWrongRows(QueryTrace trace, List<Request> pages, long[] expectedHashes, boolean isOrdered) {
+    private static Optional<Violation> findWrongRows(
+            QueryTrace trace, List<Request> pages, long[] expectedHashes, boolean isOrdered) {
         Digest sum = Digest.EMPTY;
         for (Request request : pages) {
             Rows page = (Rows) request.response();
@@ -77,7 +84,8 @@ record RowCheck(Oracle oracle) {
             long end = request.offset() + page.digest().rowCount();
             boolean isWrong = end > expectedHashes.length
                     || (isOrdered && !page.digest().equals(digestRange(expectedHashes, request.offset(), end)))
-                    || (page.isEnd() && !sum.equals(Digest.ofRows(expectedHashes, expectedHashes.length, 0, isOrdered)));
+                    || (page.isEnd()
+                            && !sum.equals(Digest.ofRows(expectedHashes, expectedHashes.length, 0, isOrdered)));
             if (isWrong) {
                 String reason = "The rows differ from the oracle's " + expectedHashes.length + " rows";
                 return Optional.of(Violation.of(Guarantee.EXACT_ROWS, trace, request, reason));

@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param time from just before the injection until the nodes serve again
  * @param error why the nodes did not serve again
  */
-public record Fault(Kind kind, Target target, List<String> nodes, Interval time, @Nullable String error) implements Event {
+public record Fault(
+        Kind kind,
+        Target target,
+        List<String> nodes,
+        Interval time,
+        @Nullable String error) implements Event {
     /** The kinds up to PAUSE can be injected into a local cluster. */
     public enum Kind {
         KILL(true),

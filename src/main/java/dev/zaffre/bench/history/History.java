@@ -18,10 +18,12 @@ public record History(Header header, List<QueryTrace> queries, List<Fault> fault
     public static History read(List<Path> files) throws IOException {
         List<Event> events = new ArrayList<>();
         for (Path file : files) {
-            try (MappingIterator<Event> lines = Json.TEXT.readerFor(Event.class).readValues(Files.newInputStream(file))) {
+            try (MappingIterator<Event> lines =
+                    Json.TEXT.readerFor(Event.class).readValues(Files.newInputStream(file))) {
                 lines.readAll(events);
             } catch (JsonProcessingException e) {
-                throw new ZaffreException(ErrorCode.INVALID_CONFIGURATION, "Cannot parse " + file + ": " + e.getMessage(), e);
+                throw new ZaffreException(
+                        ErrorCode.INVALID_CONFIGURATION, "Cannot parse " + file + ": " + e.getMessage(), e);
             }
         }
         List<Header> headers = selectEvents(events, Header.class);

@@ -31,7 +31,8 @@ public record QueryTrace(
         implements Event {
 
     public Interval getLifetime() {
-        return new Interval(requests.getFirst().time().startMs(), requests.getLast().time().endMs());
+        return new Interval(
+                requests.getFirst().time().startMs(), requests.getLast().time().endMs());
     }
 
     public boolean isAdmitted() {
@@ -47,7 +48,9 @@ public record QueryTrace(
     }
 
     public Optional<Request> findLastPage() {
-        return streamPages().filter(request -> ((Rows) request.response()).isEnd()).findFirst();
+        return streamPages()
+                .filter(request -> ((Rows) request.response()).isEnd())
+                .findFirst();
     }
 
     /** Finds the first error other than a refusal and a rejected page that the client could make smaller. */

@@ -27,8 +27,11 @@ public record Request(Operation operation, long offset, long limit, Interval tim
     public record Rows(long rowCount, boolean isEnd, Digest digest) implements Response {}
 
     /** The status of a query that has not failed. The times count from its submission. */
-    public record Status(State state, long rowCount, @Nullable Long spooledAfterMs, @Nullable Long releasedAfterMs)
-            implements Response {}
+    public record Status(
+            State state,
+            long rowCount,
+            @Nullable Long spooledAfterMs,
+            @Nullable Long releasedAfterMs) implements Response {}
 
     /** An error response, the error in a status, or a failure on the client's side. */
     public record Failure(String code, String message) implements Response {

@@ -55,7 +55,12 @@ public final class MixRunner<R> {
         void runQuery(RandomGenerator random) throws InterruptedException;
     }
 
-    MixRunner(ZaffreClient client, QueryGenerator generator, MixOptions options, ClientRun.Factory<R> runFactory, Consumer<R> records) {
+    MixRunner(
+            ZaffreClient client,
+            QueryGenerator generator,
+            MixOptions options,
+            ClientRun.Factory<R> runFactory,
+            Consumer<R> records) {
         this.runFactory = runFactory;
         this.records = records;
         this.client = client;
@@ -67,7 +72,8 @@ public final class MixRunner<R> {
     }
 
     /** Creates a runner that times each query. Any thread may call {@code records}. */
-    public static MixRunner<QueryRecord> createTimed(ZaffreClient client, QueryGenerator generator, MixOptions options, Consumer<QueryRecord> records) {
+    public static MixRunner<QueryRecord> createTimed(
+            ZaffreClient client, QueryGenerator generator, MixOptions options, Consumer<QueryRecord> records) {
         return new MixRunner<>(client, generator, options, QueryRun::new, records);
     }
 
@@ -175,8 +181,8 @@ public final class MixRunner<R> {
     }
 
     private void runExport(String className, ReadPlan plan, RandomGenerator random) throws InterruptedException {
-        runAndClose(
-                runFactory.createRun(createSubmission(className, drawQuery(EXPORT_KINDS, random)), plan, Deadline.now(), end));
+        runAndClose(runFactory.createRun(
+                createSubmission(className, drawQuery(EXPORT_KINDS, random)), plan, Deadline.now(), end));
     }
 
     private void runAndClose(ClientRun<R> run) throws InterruptedException {

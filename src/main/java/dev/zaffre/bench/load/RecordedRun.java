@@ -123,12 +123,17 @@ final class RecordedRun implements ClientRun<QueryTrace> {
     /** Fetches until the page or an error arrives or the timeout passes. It halves a limit that is too large. */
     private Response awaitPage(Query query, long offset) {
         Deadline pageDeadline = Deadline.after(timeout);
-        PageDecoder<Digest> decoder = submission.getDigestMode().createDecoder(plan.format(), query.getColumns(), offset);
+        PageDecoder<Digest> decoder =
+                submission.getDigestMode().createDecoder(plan.format(), query.getColumns(), offset);
         while (true) {
             FetchRequest fetch = FetchRequest.of(offset, limit);
-            Response response = sendRequest(Operation.FETCH, offset, limit, () -> query.tryFetchPage(fetch, decoder)
-                    .<Response>map(page -> new Rows(page.rowCount(), page.isEndOfResults(), page.content()))
-                    .orElseGet(NotReady::new));
+            Response response = sendRequest(
+                    Operation.FETCH,
+                    offset,
+                    limit,
+                    () -> query.tryFetchPage(fetch, decoder)
+                            .<Response>map(page -> new Rows(page.rowCount(), page.isEndOfResults(), page.content()))
+                            .orElseGet(NotReady::new));
             if (hasError(response, ErrorCode.PAGE_TOO_LARGE) && limit > 1) {
                 limit /= 2;
             } else if (!(response instanceof NotReady) || pageDeadline.hasPassed()) {
@@ -141,7 +146,9 @@ final class RecordedRun implements ClientRun<QueryTrace> {
         return sendRequest(Operation.STATUS, 0, 0, () -> {
             QueryStatus status = query.fetchStatus();
             if (status.state() == State.FAILED) {
-                return new Failure(status.error().path("code").asText(), status.error().path("message").asText());
+                return new Failure(
+                        status.error().path("code").asText(),
+                        status.error().path("message").asText());
             }
             JsonNode statistics = status.statistics();
             return new Status(

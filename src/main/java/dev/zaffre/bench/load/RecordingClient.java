@@ -19,7 +19,10 @@ public record RecordingClient(ZaffreClient client, Duration timeout, Consumer<Ev
     public void runIdleExport(String className, WorkloadQuery export, Duration idleTime) throws InterruptedException {
         ReadPlan plan = ReadPlan.ofJson(ReadPlan.SLOW_EXPORT.pageSize(), idleTime, Ending.DEADLINE);
         ClientRun<QueryTrace> run = createRun(
-                Submission.of(className, export, /* isChecked= */ true), plan, Deadline.now(), Deadline.after(idleTime));
+                Submission.of(className, export, /* isChecked= */ true),
+                plan,
+                Deadline.now(),
+                Deadline.after(idleTime));
         run.read(client);
         history.accept(run.close());
     }

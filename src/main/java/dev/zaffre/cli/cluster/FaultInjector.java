@@ -38,7 +38,8 @@ public final class FaultInjector implements FaultSource, AutoCloseable {
     private final Map<Role, Future<Boolean>> lastFaults = new EnumMap<>(Role.class);
 
     /** The cluster must be idle, because OLD_DISK needs a copy of the nodes' directories. */
-    public FaultInjector(Path stateDirectory, FaultSchedule.Options options, boolean isOverlapping, Consumer<Fault> faults)
+    public FaultInjector(
+            Path stateDirectory, FaultSchedule.Options options, boolean isOverlapping, Consumer<Fault> faults)
             throws IOException {
         this.stateDirectory = stateDirectory;
         this.isOverlapping = isOverlapping;

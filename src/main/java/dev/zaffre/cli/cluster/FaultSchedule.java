@@ -47,12 +47,14 @@ public final class FaultSchedule {
         }
         if (combinations.isEmpty()) {
             throw new ZaffreException(
-                    ErrorCode.INVALID_CONFIGURATION, "None of the faults " + options.kinds() + " applies to " + options.targets());
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "None of the faults " + options.kinds() + " applies to " + options.targets());
         }
         if (options.targets().contains(Target.WORKER) && cluster.options().replicaCount() < 2) {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION,
-                    "The target WORKER needs at least 2 replicas, but the cluster has " + cluster.options().replicaCount());
+                    "The target WORKER needs at least 2 replicas, but the cluster has "
+                            + cluster.options().replicaCount());
         }
     }
 
@@ -84,7 +86,8 @@ public final class FaultSchedule {
                     case KILL, PAUSE -> true;
                     case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> target == Target.WORKER || target == Target.COORDINATOR;
                     default ->
-                        throw new ZaffreException(ErrorCode.INVALID_CONFIGURATION, kind + " cannot be injected into a local cluster");
+                        throw new ZaffreException(
+                                ErrorCode.INVALID_CONFIGURATION, kind + " cannot be injected into a local cluster");
                 };
     }
 

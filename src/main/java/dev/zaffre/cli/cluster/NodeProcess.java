@@ -50,7 +50,10 @@ public record NodeProcess(NodeEntry node) {
         if (!isRunning()) {
             throw new IOException(node.id() + " has exited (log: " + node.logFile() + ")");
         }
-        new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.pid()).inheritIO().start().waitFor();
+        new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.pid())
+                .inheritIO()
+                .start()
+                .waitFor();
     }
 
     public State probeState() {
