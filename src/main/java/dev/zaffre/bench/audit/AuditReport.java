@@ -11,6 +11,7 @@ import dev.zaffre.bench.history.Interval;
 import dev.zaffre.bench.history.QueryTrace;
 import dev.zaffre.bench.history.Request;
 import dev.zaffre.bench.history.Request.Failure;
+import dev.zaffre.bench.history.Request.Status;
 import dev.zaffre.bench.load.MixRunner;
 import dev.zaffre.bench.report.Distribution;
 import java.time.Duration;
@@ -40,7 +41,7 @@ public record AuditReport(
     /**
      * The queries of one client class.
      *
-     * @param resumed completed queries that were partly delivered and not yet SPOOLED when a worker's fault began
+     * @param resumed completed queries that got a new attempt after their first page was delivered
      */
     public record ClassCounts(String name, long submitted, long completed, long resumed, long refused, long failed) {}
 
@@ -48,7 +49,7 @@ public record AuditReport(
      * The effect of the faults with one label. A fault's window is the 10 s after its start.
      *
      * @param queryCount the queries that were open in a window, summed over the windows
-     * @param failedCount those of them that failed during the fault or its window
+     * @param failedCount the queries that these faults failed
      * @param dashboardMs from arrival to last row, for arrivals in the windows; infinite for a refusal or a failure
      * @param worstP99Ms the highest dashboard p99 of a single window
      */
@@ -65,11 +66,11 @@ public record AuditReport(
         List<QueryTrace> queries = history.queries();
         List<ClassCounts> classes =
                 queries.stream().collect(groupingBy(QueryTrace::className, TreeMap::new, toList())).entrySet().stream()
-                        .map(entry -> countClass(history, entry.getKey(), entry.getValue()))
+                        .map(entry -> countClass(entry.getKey(), entry.getValue()))
                         .toList();
         Stream<FaultImpact> impacts =
                 history.faults().stream().collect(groupingBy(Fault::getLabel, TreeMap::new, toList())).values().stream()
-                        .map(faults -> measureImpact(queries, faults));
+                        .map(faults -> measureImpact(history, faults));
         return new AuditReport(
                 queries.size(),
                 history.faults().size(),
@@ -85,26 +86,33 @@ public record AuditReport(
                 HistoryChecker.findViolations(history));
     }
 
-    private static ClassCounts countClass(History history, String name, List<QueryTrace> traces) {
+    private static ClassCounts countClass(String name, List<QueryTrace> traces) {
         return new ClassCounts(
                 name,
                 traces.size(),
                 countTraces(traces, trace -> trace.findLastPage().isPresent()),
-                countTraces(traces, trace -> isResumed(history, trace)),
+                countTraces(traces, AuditReport::isResumed),
                 countTraces(traces, QueryTrace::isRefused),
                 countTraces(traces, trace -> findFailureBeforeLastRow(trace).isPresent()));
     }
 
-    private static boolean isResumed(History history, QueryTrace trace) {
-        if (trace.findLastPage().isEmpty()) {
-            return false;
-        }
-        long firstPageMs = trace.streamPages().findFirst().orElseThrow().time().endMs();
-        long spooledMs = trace.findSpooledMs().orElse(firstPageMs);
-        return history.faults().stream()
-                .anyMatch(fault -> fault.target() == Target.WORKER
-                        && fault.time().startMs() > firstPageMs
-                        && fault.time().startMs() < spooledMs);
+    /** A recorded client reads the status after each page, so a later change of the retry count is a resumption. */
+    private static boolean isResumed(QueryTrace trace) {
+        Stream<Integer> retryCounts = trace.requests().stream()
+                .map(Request::response)
+                .filter(Status.class::isInstance)
+                .map(status -> ((Status) status).retryCount());
+        return trace.findLastPage().isPresent() && retryCounts.distinct().count() > 1;
+    }
+
+    /** An error counts for the first fault that permits it, or else for every fault during which it occurred. */
+    private static boolean isCausedBy(History history, List<Fault> faults, QueryTrace trace, Request failure) {
+        return new FailureCheck(history)
+                .findCauses(trace, failure).stream()
+                        .findFirst()
+                        .map(faults::contains)
+                        .orElseGet(() -> faults.stream()
+                                .anyMatch(fault -> getExtent(fault).overlaps(failure.time())));
     }
 
     private static FaultImpact measureBaseline(History history) {
@@ -127,15 +135,15 @@ public record AuditReport(
                 times.p99());
     }
 
-    private static FaultImpact measureImpact(List<QueryTrace> queries, List<Fault> faults) {
+    private static FaultImpact measureImpact(History history, List<Fault> faults) {
+        List<QueryTrace> queries = history.queries();
         long queryCount = faults.stream()
                 .mapToLong(
                         fault -> countTraces(queries, trace -> getWindow(fault).overlaps(trace.getLifetime())))
                 .sum();
         List<QueryTrace> failed = queries.stream()
                 .filter(trace -> findFailureBeforeLastRow(trace)
-                        .filter(request -> faults.stream()
-                                .anyMatch(fault -> getExtent(fault).overlaps(request.time())))
+                        .filter(request -> isCausedBy(history, faults, trace, request))
                         .isPresent())
                 .toList();
         Distribution windowP99s = Distribution.of(faults.stream()

@@ -11,6 +11,7 @@ import dev.zaffre.bench.history.Request.Failure;
 import dev.zaffre.bench.history.Request.NotReady;
 import dev.zaffre.bench.history.Request.Operation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -25,18 +26,23 @@ record FailureCheck(History history) {
                 findHang(trace).stream());
     }
 
-    private Optional<Violation> checkFailure(QueryTrace trace, Request request) {
-        String code = ((Failure) request.response()).code();
+    /** Returns the faults that permit the error with which {@code request} failed. */
+    List<Fault> findCauses(QueryTrace trace, Request request) {
         Interval time =
                 new Interval(trace.getLifetime().startMs(), request.time().endMs());
-        boolean wasSpooled = trace.findSpooledMs().orElse(Long.MAX_VALUE) <= time.endMs();
-        if (history.findFaults(time).stream().anyMatch(fault -> permitsError(fault, trace, code, wasSpooled))) {
+        return history.findFaults(time).stream()
+                .filter(fault -> permitsError(fault, trace, request))
+                .toList();
+    }
+
+    private Optional<Violation> checkFailure(QueryTrace trace, Request request) {
+        if (!findCauses(trace, request).isEmpty()) {
             return Optional.empty();
         }
-        if (wasSpooled) {
+        if (wasSpooled(trace, request)) {
             return Optional.of(Violation.of(Guarantee.SPOOLED_RESULT, trace, request, "An error after SPOOLED"));
         }
-        Guarantee guarantee = switch (code) {
+        Guarantee guarantee = switch (((Failure) request.response()).code()) {
             case "BUSY", "MEMORY_LIMIT_EXCEEDED", "PAGE_TOO_LARGE", "QUERY_EXPIRED", "CANCELLED" -> Guarantee.ADMISSION;
             case Failure.INVALID_RESPONSE -> Guarantee.EXACT_ROWS;
             default -> Guarantee.RECOVERY;
@@ -44,10 +50,11 @@ record FailureCheck(History history) {
         return Optional.of(Violation.of(guarantee, trace, request, "No fault permits this error"));
     }
 
-    private boolean permitsError(Fault fault, QueryTrace trace, String code, boolean wasSpooled) {
+    private boolean permitsError(Fault fault, QueryTrace trace, Request request) {
+        boolean wasSpooled = wasSpooled(trace, request);
         boolean hitsCoordinator = history.hitsCoordinator(fault, trace);
         boolean isOutage = !wasSpooled && (hitsCoordinator || fault.target() == Target.OUTAGE);
-        return switch (code) {
+        return switch (((Failure) request.response()).code()) {
             case Failure.CONNECTION_FAILED -> hitsCoordinator;
             case "QUERY_NOT_FOUND" -> hitsCoordinator && fault.kind().endsProcess();
             case "DATA_UNAVAILABLE" -> isOutage;
@@ -59,6 +66,10 @@ record FailureCheck(History history) {
                                 && trace.streamPages().findAny().isPresent());
             default -> false;
         };
+    }
+
+    private static boolean wasSpooled(QueryTrace trace, Request request) {
+        return trace.findSpooledMs().orElse(Long.MAX_VALUE) <= request.time().endMs();
     }
 
     /** A wait runs from a request until the response, and goes on while fetches answer that the page is not ready. */

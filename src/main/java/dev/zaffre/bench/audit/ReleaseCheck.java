@@ -29,7 +29,7 @@ record ReleaseCheck(History history) {
             "zaffre_query_memory_bytes",
             "zaffre_active_tasks",
             "zaffre_root_memory_bytes",
-            "zaffre_lookup_buffer_bytes");
+            "zaffre_lookup_in_flight_requests");
     private static final List<String> SPOOL_GAUGES = List.of(
             "zaffre_spool_memory_bytes",
             "zaffre_spool_disk_bytes",

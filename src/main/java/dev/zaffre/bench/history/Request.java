@@ -30,6 +30,7 @@ public record Request(Operation operation, long offset, long limit, Interval tim
     public record Status(
             State state,
             long rowCount,
+            int retryCount,
             @Nullable Long spooledAfterMs,
             @Nullable Long releasedAfterMs) implements Response {}
 

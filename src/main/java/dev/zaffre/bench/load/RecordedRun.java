@@ -154,6 +154,7 @@ final class RecordedRun implements ClientRun<QueryTrace> {
             return new Status(
                     status.state(),
                     status.rowCount(),
+                    statistics.path("retry_count").asInt(),
                     readMillis(statistics.path("spooled_after_ms")),
                     readMillis(statistics.path("released_after_ms")));
         });

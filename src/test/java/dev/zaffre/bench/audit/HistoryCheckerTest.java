@@ -219,7 +219,7 @@ class HistoryCheckerTest {
                 0,
                 0,
                 new Interval(timeMs, timeMs),
-                new Status(State.SPOOLED, 10, 50L, releasedAfterMs));
+                new Status(State.SPOOLED, 10, 0, 50L, releasedAfterMs));
     }
 
     private static Sample createSample(String node, long timeMs, String gauge, double value) {
