@@ -40,8 +40,12 @@ public final class PeerMonitor {
     }
 
     private void ping(Connection connection) {
+        long messageCount = connection.getReceivedMessageCount();
         var _ = connection.call(StreamMessages.PING, Empty.INSTANCE, timeout).exceptionally(_ -> {
-            connection.close("no response to a ping within " + timeout.toMillis() + " ms");
+            // An overloaded peer answers late, but keeps sending credits and the responses to earlier pings.
+            if (connection.getReceivedMessageCount() == messageCount) {
+                connection.close("no response to a ping within " + timeout.toMillis() + " ms");
+            }
             return Empty.INSTANCE;
         });
     }

@@ -52,6 +52,7 @@ public final class Connection {
     private final Map<Long, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
     private final Set<Runnable> closeListeners = ConcurrentHashMap.newKeySet();
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
+    private final AtomicLong receivedMessageCount = new AtomicLong();
     private volatile @Nullable Peer peer;
 
     Connection(String remoteAddress, EventLoop eventLoop, Link link, Dispatcher dispatcher) {
@@ -73,6 +74,11 @@ public final class Connection {
     /** Returns whether the connection is connecting or connected. */
     public boolean isOpen() {
         return closeReason.get() == null;
+    }
+
+    /** Returns how many messages have arrived. While it grows, the peer is alive, however late its responses are. */
+    public long getReceivedMessageCount() {
+        return receivedMessageCount.get();
     }
 
     /** Returns the thread that runs this connection's handlers. */
@@ -169,6 +175,7 @@ public final class Connection {
     void receiveMessage(Message message) {
         try {
             if (isOpen()) {
+                receivedMessageCount.incrementAndGet();
                 dispatcher.countReceived(message);
                 dispatchEnvelope(Envelope.decode(message.header()), message);
             }

@@ -2,7 +2,6 @@ package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.Configuration;
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.scheduling.TaskLayout;
@@ -61,8 +60,7 @@ final class AttemptRunner {
                     request.small(),
                     worker -> Thread.startVirtualThread(() -> {
                         if (request.canMove().getAsBoolean()) {
-                            attempt.fail(new ZaffreException(
-                                    ErrorCode.WORKER_LOST, "Worker " + worker.getId() + " does not respond"));
+                            attempt.fail(new SilentWorkerException(worker.getId()));
                         }
                     })));
         } finally {

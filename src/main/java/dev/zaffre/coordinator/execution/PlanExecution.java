@@ -34,6 +34,7 @@ final class PlanExecution implements FileLocations {
     private final QueryScope scope;
     private final Map<Integer, List<Split>> splitsByFragment = new HashMap<>();
     private final Map<Integer, List<List<Literal>>> samplesByFragment = new HashMap<>();
+    private final RetryPolicy retries = new RetryPolicy();
     private final boolean small;
     private final long createdNanos = System.nanoTime();
     private @Nullable ImageLease imageLease;
@@ -60,7 +61,6 @@ final class PlanExecution implements FileLocations {
 
     /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
     void run(ResultTarget target) {
-        RetryPolicy retries = new RetryPolicy();
         try {
             while (!target.isComplete()) {
                 long startNanos = System.nanoTime();
@@ -123,6 +123,7 @@ final class PlanExecution implements FileLocations {
         int splitCount = request.splitsByFragment().values().stream()
                 .mapToInt(List::size)
                 .sum();
+        long startNanos = System.nanoTime();
         services.attempts()
                 .run(
                         new AttemptRunner.Request(
@@ -131,7 +132,9 @@ final class PlanExecution implements FileLocations {
                                 small,
                                 context ->
                                         new SplitCountCheck(target.openSink(context), splitCount, layout.mayEndEarly()),
-                                () -> target.isRetrySafe() && canAvoidSilentWorkers(request)),
+                                () -> retries.allowsMove(getTimeSince(startNanos))
+                                        && target.isRetrySafe()
+                                        && canAvoidSilentWorkers(request)),
                         scope);
     }
 

@@ -5,6 +5,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, for the failures of one plan's attempts in turn, whether and when to try again. */
@@ -16,6 +17,7 @@ final class RetryPolicy {
 
     private static final int MIN_ATTEMPT_COUNT = 4;
     private static final int MAX_CORRUPTION_COUNT = 3;
+    private static final int MAX_MOVE_COUNT = 2;
     private static final long MAX_BACKOFF_MILLIS = 250;
 
     private long outageStartNanos;
@@ -23,11 +25,25 @@ final class RetryPolicy {
     private int rejectionCount;
     private int corruptionCount;
     private @Nullable ZaffreException corruption;
+    private final AtomicInteger moveCount = new AtomicInteger();
+
+    /**
+     * Returns whether the current attempt may be given up because a worker is silent. Under overload every worker is
+     * silent at times and each move adds load, so after a few moves the attempt waits until the worker is dropped. Any
+     * thread may call this.
+     */
+    boolean allowsMove(Duration runTime) {
+        return moveCount.get() < MAX_MOVE_COUNT || runTime.compareTo(HEALTHY_RUN_TIME) > 0;
+    }
 
     /** Returns the time to wait before the next attempt, or throws the error of the query. */
     Duration getBackoff(ZaffreException failure, Duration runTime) {
         if (failure instanceof FinalFailure || failure instanceof RequiredWorkerLostException) {
             throw failure;
+        }
+        if (failure instanceof SilentWorkerException) {
+            moveCount.incrementAndGet();
+            return Duration.ZERO;
         }
         return switch (failure.getCode()) {
             case BUSY -> computeBackoff(++rejectionCount);

@@ -1,0 +1,33 @@
+package dev.zaffre.coordinator.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RetryPolicyTest {
+    private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
+
+    private final RetryPolicy policy = new RetryPolicy();
+
+    @Test
+    void repeatedSuspicionsStopMovingTheQueryAndNeverFailIt() {
+        assertThat(policy.allowsMove(SHORT_RUN_TIME)).isTrue();
+        for (int move = 0; move < 10; move++) {
+            assertThat(policy.getBackoff(new SilentWorkerException("worker-0"), SHORT_RUN_TIME))
+                    .isZero();
+        }
+        assertThat(policy.allowsMove(SHORT_RUN_TIME)).isFalse();
+        assertThat(policy.allowsMove(Duration.ofMinutes(1))).isTrue();
+    }
+
+    @Test
+    void anErrorOfTheQueryItselfIsNotRetried() {
+        ZaffreException failure = new ZaffreException(ErrorCode.ARITHMETIC_ERROR, "Division by zero");
+
+        assertThatThrownBy(() -> policy.getBackoff(failure, SHORT_RUN_TIME)).isSameAs(failure);
+    }
+}
