@@ -8,14 +8,12 @@ import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
-import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -99,11 +97,9 @@ class RecoveryTest {
     @Test
     void aSpooledResultOutlivesEveryWorkerAndTheLookupStore() throws IOException {
         startCluster(Map.of());
-        long rowCount = Long.parseLong(QueryRows.fetchAll(client, "SELECT count(*) FROM (" + EXPORT + ")")
-                .getFirst()
-                .replaceAll("\\D", ""));
+        long rowCount = QueryRows.fetchCount(client, "SELECT count(*) FROM (" + EXPORT + ")");
         try (Query query = client.submit(QueryRequest.of(EXPORT))) {
-            TestCluster.waitUntil("the query is spooled", () -> fetchState(query) == QueryStatus.State.SPOOLED);
+            QueryRows.waitUntilSpooled(query);
             waitUntilWorkersAreIdle();
             List.of("worker-0", "worker-1", "worker-2", "lookup-simulator-0").forEach(cluster::stopNode);
 
@@ -133,7 +129,7 @@ class RecoveryTest {
     void workersAreReleasedByALimitByCancellationAndByTheLossOfTheCoordinator() throws IOException {
         startCluster(SMALL_SPOOL);
         try (Query limited = client.submit(QueryRequest.of(EXPORT + "LIMIT 10"))) {
-            TestCluster.waitUntil("the query is spooled", () -> fetchState(limited) == QueryStatus.State.SPOOLED);
+            QueryRows.waitUntilSpooled(limited);
             waitUntilWorkersAreIdle();
         }
         try (Query cancelled = client.submit(QueryRequest.of(EXPORT))) {
@@ -157,13 +153,5 @@ class RecoveryTest {
         TestCluster.waitUntil(
                 "workers hold no task and no query memory",
                 () -> cluster.sumMetric("zaffre_active_tasks") + cluster.sumMetric("zaffre_query_memory_bytes") == 0);
-    }
-
-    private static QueryStatus.State fetchState(Query query) {
-        try {
-            return query.fetchStatus().state();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -9,10 +9,7 @@ import dev.zaffre.simulator.LookupSimulator;
 import dev.zaffre.storage.LocalImport;
 import dev.zaffre.worker.Worker;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -96,10 +93,9 @@ public final class TestCluster implements AutoCloseable {
 
     /** Returns the sum of a metric over the running nodes that export it. */
     public long sumMetric(String name) {
-        return nodes.keySet().stream()
-                .flatMap(nodeId -> fetchText(nodeId, "/metrics").lines())
-                .filter(line -> line.startsWith(name + " "))
-                .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length() + 1)))
+        return nodes.values().stream()
+                .mapToLong(node ->
+                        NodeEndpoints.readMetric(node.getHttpUrl(), name).orElse(0L))
                 .sum();
     }
 
@@ -140,19 +136,11 @@ public final class TestCluster implements AutoCloseable {
     private void waitUntilHealthy(String nodeId) {
         waitUntil(nodeId + " is healthy", () -> {
             try {
-                return !fetchText(nodeId, "/health").isEmpty();
+                return !NodeEndpoints.fetchText(nodes.get(nodeId).getHttpUrl() + "/health")
+                        .isEmpty();
             } catch (UncheckedIOException _) {
                 return false;
             }
         });
-    }
-
-    private String fetchText(String nodeId, String path) {
-        try (InputStream body =
-                URI.create(nodes.get(nodeId).getHttpUrl() + path).toURL().openStream()) {
-            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

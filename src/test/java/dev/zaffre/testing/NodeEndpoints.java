@@ -1,0 +1,29 @@
+package dev.zaffre.testing;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+
+/** Reads the HTTP endpoints that every node has. */
+final class NodeEndpoints {
+    private NodeEndpoints() {}
+
+    static Optional<Long> readMetric(String nodeUrl, String name) {
+        return fetchText(nodeUrl + "/metrics")
+                .lines()
+                .filter(line -> line.startsWith(name + " "))
+                .map(line -> (long) Double.parseDouble(line.substring(name.length() + 1)))
+                .findFirst();
+    }
+
+    static String fetchText(String url) {
+        try (InputStream body = URI.create(url).toURL().openStream()) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
