@@ -107,3 +107,19 @@ SELECT * FROM regions LIMIT 0;
 -- Guards.
 SELECT id, CASE WHEN k <> 0 THEN 100 / k END, CASE WHEN id > 1000 THEN 1 / 0 ELSE 0 END FROM items;
 SELECT id FROM (SELECT id, 100 / k AS ratio FROM items WHERE k <> 0) x WHERE ratio > 10;
+
+-- A lookup table that is joined to another table before the join that supplies its keys.
+SELECT o.id, r.id FROM profiles p LEFT JOIN regions r ON r.k = p.k JOIN orders o ON o.n = p.id;
+SELECT o.id, l.note FROM profiles p LEFT JOIN labels l ON l.label = p.label, orders o WHERE o.n = p.id AND p.k NOT IN (SELECT id FROM singleton);
+SELECT id, k IN (SELECT p.k FROM profiles p WHERE p.id = o.n) FROM orders o ORDER BY id LIMIT 150;
+SELECT id FROM orders o WHERE k NOT IN (SELECT p.k FROM profiles p WHERE p.id = o.n) ORDER BY id OFFSET 3 ROWS;
+SELECT p.id, o.id FROM profiles p LEFT JOIN orders o ON o.k = p.id WHERE p.id IN (1, 2, 22);
+
+-- Join keys that fold to constants.
+SELECT o.id, p.note FROM (SELECT id, 5 AS key FROM orders) o JOIN profiles p ON p.id = o.key;
+SELECT o.id, p.note FROM (SELECT id, CAST(NULL AS BIGINT) AS key FROM items) o LEFT JOIN profiles p ON p.id = o.key;
+SELECT count(*) FROM (SELECT id, CAST(NULL AS BIGINT) AS key FROM items) o JOIN profiles p ON p.id = o.key;
+SELECT o.id FROM items o LEFT JOIN profiles p ON p.id = o.k AND p.n > NULL WHERE p.flag;
+SELECT r.id, f.id FROM regions r LEFT JOIN facts f ON f.id = r.id AND r.k = 5 AND r.price = 7 AND r.sold_on = '2024-02-29';
+SELECT r.id, i.id FROM regions r FULL JOIN items i ON i.k = 2.5 AND r.k = 300 AND r.x_tiny = 1000;
+SELECT id, 2.5 IN (SELECT k FROM regions), 5 NOT IN (SELECT id FROM profiles), '3' IN (SELECT id FROM regions) FROM items;

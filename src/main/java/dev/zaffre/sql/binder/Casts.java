@@ -26,6 +26,9 @@ final class Casts {
         if (!Coercions.isUntyped(value) && !isCastable(value.type(), type)) {
             throw invalid("Cannot cast " + value.type() + " to " + type);
         }
+        if (value instanceof Literal literal && Coercions.isUntyped(literal) && Types.isTemporal(type)) {
+            return Coercions.parseLiteral(literal, type);
+        }
         Expression result = cast(value, type);
         if (type.equals(Type.VARCHAR) && !target.parameters().isEmpty()) {
             return call(

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -122,8 +123,10 @@ final class Decorrelator {
         BitSet unorderedIds =
                 Relations.subtract(Relations.findOutputs(sort), Relations.findIds(Relations.listExpressions(sort)));
         List<OrderKey> tieBreakers = columns.list(unorderedIds).stream()
-                .filter(column -> !(columns.findOrigin(column) instanceof ColumnRegistry.Origin origin)
-                        || origin.column().type() != null)
+                .filter(column -> {
+                    ColumnRegistry.Origin origin = columns.findOrigin(column);
+                    return origin == null || origin.column().type() != null;
+                })
                 .map(column -> new OrderKey(column, false, false))
                 .toList();
         return new Sort(sort.input(), concatenate(sort.order(), tieBreakers), sort.offset(), sort.limit());
@@ -144,7 +147,8 @@ final class Decorrelator {
             }
             case Join join when join.kind() != JoinKind.FULL -> pullUpFromJoin(join);
             case Aggregate aggregate
-            when !aggregate.keys().isEmpty() && groupByCorrelation(aggregate) instanceof Separated grouped -> grouped;
+            when !aggregate.keys().isEmpty() ->
+                Objects.requireNonNullElse(groupByCorrelation(aggregate), new Separated(relation, List.of()));
             default -> new Separated(relation, List.of());
         };
     }

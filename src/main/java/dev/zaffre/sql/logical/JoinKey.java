@@ -32,10 +32,7 @@ public record JoinKey(Expression left, Expression right, boolean nullSafe) {
         for (List<Expression> sides : List.of(operands, operands.reversed())) {
             Expression left = sides.getFirst();
             Expression right = sides.getLast();
-            if (!(left instanceof Literal)
-                    && !reads(left, rightIds)
-                    && reads(right, rightIds)
-                    && readsOnly(right, rightIds)) {
+            if (!reads(left, rightIds) && reads(right, rightIds) && readsOnly(right, rightIds)) {
                 return new JoinKey(left, right, nullSafe);
             }
         }

@@ -82,6 +82,10 @@ public sealed interface Relation {
             this(kind, left, right, conditions, null);
         }
 
+        public Join swapSides(JoinKind newKind) {
+            return new Join(newKind, /* left= */ right, /* right= */ left, conditions);
+        }
+
         public Join withInputs(Relation newLeft, Relation newRight) {
             return new Join(kind, newLeft, newRight, conditions, mark);
         }

@@ -54,6 +54,11 @@ public final class Relations {
         return assignments.isEmpty() ? input : new Extend(input, assignments);
     }
 
+    /** Returns a relation with the columns of {@code relation} and no rows. */
+    public static Relation createEmpty(Relation relation, ColumnRegistry columns) {
+        return new Values(columns.list(findOutputs(relation)), List.of());
+    }
+
     public static List<Relation> listInputs(Relation relation) {
         return switch (relation) {
             case Scan _, Values _ -> List.of();

@@ -1,5 +1,6 @@
 package dev.zaffre.sql.optimizer;
 
+import static dev.zaffre.plan.Expressions.findColumns;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.reads;
 import static dev.zaffre.sql.logical.Scalars.substitute;
@@ -41,9 +42,12 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
 
     private @Nullable Relation pushBelowLookup(Aggregate aggregate) {
         Decomposition parts = Decomposition.of(aggregate.input());
-        if (!(parts.base() instanceof Join join)
-                || join.kind().preservesRight()
-                || !(JoinKey.findLookupKey(join.right(), join.conditions()) instanceof JoinKey lookupKey)
+        if (!(parts.base() instanceof Join join) || join.kind().preservesRight()) {
+            return null;
+        }
+        JoinKey lookupKey = JoinKey.findLookupKey(join.right(), join.conditions());
+        if (lookupKey == null
+                || findColumns(lookupKey.left()).isEmpty()
                 || aggregate.aggregations().values().stream()
                         .anyMatch(aggregation -> aggregation.function() == AggregateCall.Function.SINGLE_VALUE)) {
             return null;

@@ -1,5 +1,6 @@
 package dev.zaffre.sql.optimizer;
 
+import static dev.zaffre.sql.logical.Scalars.FALSE;
 import static dev.zaffre.sql.logical.Scalars.readsOnly;
 import static dev.zaffre.sql.logical.Scalars.test;
 
@@ -52,7 +53,11 @@ final class JoinOrderer {
 
     Relation order(Relation relation) {
         return switch (relation) {
-            case Join join when isMovable(join) -> buildChain(new JoinGraph(join, columns, this::isMovable));
+            case Join join
+            when isMovable(join) -> {
+                JoinGraph graph = new JoinGraph(join, columns, this::isMovable);
+                yield graph.conjuncts.contains(FALSE) ? Relations.createEmpty(join, columns) : buildChain(graph);
+            }
             case Join join -> chooseSides(join.withInputs(order(join.left()), order(join.right())));
             case Scan scan -> supplyConstantKeys(scan);
             default -> Relations.mapInputs(relation, this::order);
@@ -69,8 +74,11 @@ final class JoinOrderer {
 
     /** Returns whether the right side of an outer join should probe. */
     private boolean shouldSwap(Join join) {
-        return Relations.isRepeatable(join.right())
-                && (measure(join.right()) > MIN_SWAP_RATIO * measure(join.left())
+        double leftSize = measure(join.left());
+        // A lookup table on the left must stay movable, so that a later join can supply its keys.
+        return leftSize >= 0
+                && Relations.isRepeatable(join.right())
+                && (measure(join.right()) > MIN_SWAP_RATIO * leftSize
                         || (join.kind() == JoinKind.FULL && !Relations.isRepeatable(join.left())));
     }
 
@@ -79,11 +87,7 @@ final class JoinOrderer {
             return removeDuplicateMatches(join);
         }
         return join.kind() == JoinKind.LEFT || shouldSwap(join)
-                ? new Join(
-                        join.kind() == JoinKind.LEFT ? JoinKind.RIGHT : JoinKind.FULL,
-                        join.right(),
-                        join.left(),
-                        join.conditions())
+                ? join.swapSides(join.kind() == JoinKind.LEFT ? JoinKind.RIGHT : JoinKind.FULL)
                 : join;
     }
 
@@ -137,6 +141,10 @@ final class JoinOrderer {
     }
 
     private Step orderRightSide(Step step) {
+        if (step.conditions().contains(FALSE)) {
+            // The key of a lookup may have been folded away.
+            return new Step(step.kind(), Relations.createEmpty(step.right(), columns), List.of(), step.mark());
+        }
         return findLookupKey(step) != null
                 ? step
                 : new Step(step.kind(), order(step.right()), step.conditions(), step.mark());
@@ -240,7 +248,7 @@ final class JoinOrderer {
                                 && 2 * estimator.estimateDistinctCount(key.right()) >= rowCount);
     }
 
-    /** Returns the rows that an image of {@code relation} would hold. A table's filter does not shrink its shared image. */
+    /** Returns the rows that an image of {@code relation} would hold. A table's filter does not shrink its shared image; a lookup table gives -1. */
     private double measure(Relation relation) {
         return switch (relation) {
             case Scan scan -> isLookup(scan) ? -1 : (double) scan.table().rowCount();

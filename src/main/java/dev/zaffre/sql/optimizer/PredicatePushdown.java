@@ -21,7 +21,6 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
-import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
@@ -44,7 +43,7 @@ final class PredicatePushdown {
     /** Returns the rows of {@code relation} that pass {@code conjuncts}. */
     Relation push(Relation relation, List<Expression> conjuncts) {
         if (conjuncts.contains(FALSE)) {
-            return createEmpty(relation);
+            return Relations.createEmpty(relation, columns);
         }
         return switch (relation) {
             case Scan scan ->
@@ -52,17 +51,13 @@ final class PredicatePushdown {
             case Filter filter -> push(filter.input(), concatenate(filter.conjuncts(), conjuncts));
             case Extend extend ->
                 new Extend(push(extend.input(), rewrite(conjuncts, extend.assignments())), extend.assignments());
-            case Sort sort when sort.limit() == 0 -> createEmpty(sort);
+            case Sort sort when sort.limit() == 0 -> Relations.createEmpty(sort, columns);
             case Sort sort when !sort.dropsRows() -> Relations.mapInputs(sort, input -> push(input, conjuncts));
             case Aggregate aggregate when !aggregate.keys().isEmpty() -> pushIntoAggregate(aggregate, conjuncts);
             case Union union -> pushIntoUnion(union, conjuncts);
             case Join join -> pushIntoJoin(join, conjuncts);
             default -> stop(relation, conjuncts);
         };
-    }
-
-    private Relation createEmpty(Relation relation) {
-        return new Values(columns.list(Relations.findOutputs(relation)), List.of());
     }
 
     private Relation stop(Relation relation, List<Expression> conjuncts) {
@@ -114,7 +109,7 @@ final class PredicatePushdown {
         boolean keepsLeft = !rejectsNulls(conjuncts, join.right());
         boolean keepsRight = join.kind() == JoinKind.FULL && !rejectsNulls(conjuncts, join.left());
         if (keepsRight) {
-            return keepsLeft ? join : new Join(JoinKind.LEFT, join.right(), join.left(), join.conditions());
+            return keepsLeft ? join : join.swapSides(JoinKind.LEFT);
         }
         return new Join(keepsLeft ? JoinKind.LEFT : JoinKind.INNER, join.left(), join.right(), join.conditions());
     }
@@ -125,6 +120,9 @@ final class PredicatePushdown {
     }
 
     private Relation pushIntoInnerJoin(Join join, List<Expression> conjuncts) {
+        if (join.conditions().contains(FALSE)) {
+            return Relations.createEmpty(join, columns);
+        }
         BitSet leftIds = Relations.findOutputs(join.left());
         BitSet rightIds = Relations.findOutputs(join.right());
         List<Expression> conditions = concatenate(join.conditions(), conjuncts);

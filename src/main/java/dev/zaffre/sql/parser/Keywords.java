@@ -35,7 +35,8 @@ final class Keywords {
             case "nulls" -> next.isAnyOf("first", "last");
             case "first", "last", "next" -> previous.isAnyOf("nulls", "fetch");
             case "row", "rows" ->
-                previous.kind() == Token.Kind.NUMBER && (next.isAnyOf("only", "fetch", "limit"))
+                (previous.kind() == Token.Kind.NUMBER
+                                && (next.isAnyOf("only", "fetch", "limit", ")") || next.kind() == Token.Kind.END))
                         || (previous.isAnyOf("first", "next") && next.is("only"));
             case "escape" -> next.kind() == Token.Kind.STRING;
             case "unknown" -> previous.isAnyOf("is", "not");
