@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
@@ -13,6 +14,7 @@ import dev.zaffre.spool.SpooledResult;
 import dev.zaffre.transport.HttpResponses.ErrorDetail;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +39,7 @@ public final class Query {
     private final String sqlSummary;
     private final boolean retainsRows;
     private final long submitNanos;
-    private final double queuedMillis;
+    private final long queuedNanos;
     private final PreparedQuery execution;
     private final SpooledResult result;
     private final AtomicInteger waitingFetchCount = new AtomicInteger();
@@ -55,7 +57,7 @@ public final class Query {
         this.sqlSummary = line.substring(0, Math.min(line.length(), MAX_LOGGED_SQL_LENGTH));
         this.retainsRows = submission.retainsRows();
         this.submitNanos = submission.submitNanos();
-        this.queuedMillis = toMillis(submission.planningNanos() - submitNanos);
+        this.queuedNanos = submission.planningNanos() - submitNanos;
         this.execution = execution;
         this.result = result;
         result.whenSpooled().thenRun(() -> recordEnd(null));
@@ -122,12 +124,13 @@ public final class Query {
         long endNanos = executionNanos.get();
         double elapsedMillis = toMillis(endNanos == NOT_ENDED ? System.nanoTime() - submitNanos : endNanos);
         ObjectNode stats = Json.TEXT.valueToTree(execution.getStatistics());
-        stats.properties().stream()
-                .filter(property -> property.getKey().endsWith("_after_ms")
-                        && property.getValue().isNumber())
-                .forEach(property ->
-                        property.setValue(stats.numberNode(property.getValue().asDouble() + queuedMillis)));
-        stats.put("queued_ms", queuedMillis)
+        for (Map.Entry<String, JsonNode> property : stats.properties()) {
+            if (property.getKey().endsWith("_after_ms") && property.getValue().isNumber()) {
+                long nanos = Math.round(property.getValue().asDouble() * 1e6) + queuedNanos;
+                property.setValue(stats.numberNode(toMillis(nanos)));
+            }
+        }
+        stats.put("queued_ms", toMillis(queuedNanos))
                 .put("elapsed_ms", elapsedMillis)
                 .put("spooled_after_ms", wasSpooled ? Double.valueOf(elapsedMillis) : null)
                 .put("result_bytes", status.byteCount())

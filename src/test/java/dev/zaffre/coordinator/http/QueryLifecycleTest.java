@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.common.ErrorCode;
@@ -50,7 +51,7 @@ class QueryLifecycleTest {
         assertThat(status.get("row_count").asLong()).isEqualTo(100_000);
         assertThat(status.get("error").isNull()).isTrue();
         assertThat(status.at("/stats/released_after_ms").asDouble())
-                .isEqualTo(7 + status.at("/stats/queued_ms").asDouble());
+                .isCloseTo(7 + status.at("/stats/queued_ms").asDouble(), within(1e-6));
         assertThat(status.at("/stats/spooled_after_ms").asDouble()).isPositive();
         query.getWriter().fail(new ZaffreException(ErrorCode.WORKER_LOST, "A worker died afterwards"));
         api.assertResult(queryId, 100_000, 30_000);

@@ -118,6 +118,9 @@ public final class SpoolBenchmark {
 
     private void measureExport(String tier, String memoryLimit) throws Exception {
         try (ApiHarness api = startServer(memoryLimit)) {
+            long startNanos = System.nanoTime();
+            api.deleteQuery(spoolResult(api, EXPORT_FRAME_COUNT, true));
+            System.out.printf("%s: first result, %d ms%n", tier, (System.nanoTime() - startNanos) / 1_000_000);
             measureRate(tier + ": append, M rows/s", () -> {
                 api.deleteQuery(spoolResult(api, EXPORT_FRAME_COUNT, true));
                 return (long) EXPORT_FRAME_COUNT * ExportRows.BATCH_ROW_COUNT;
