@@ -2,6 +2,7 @@ package dev.zaffre.spool;
 
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.spool.SegmentAllocator.Allocation;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +33,7 @@ final class Segment {
     final MemoryContext memory;
 
     State state = State.PENDING;
-    Buffer buffer = Buffer.EMPTY;
+    Buffer buffer;
     long endRow;
     int size;
     int pinCount;
@@ -44,12 +45,13 @@ final class Segment {
 
     private final List<Block> blocks = new ArrayList<>(1);
 
-    Segment(long id, long firstRow, int capacity, MemoryContext memory) {
+    Segment(long id, long firstRow, int capacity, Allocation allocation) {
         this.id = id;
         this.firstRow = firstRow;
         this.endRow = firstRow;
         this.capacity = capacity;
-        this.memory = memory;
+        this.memory = allocation.memory();
+        this.buffer = allocation.buffer();
     }
 
     boolean acceptsFrame(int frameSize) {
@@ -58,7 +60,7 @@ final class Segment {
 
     /** Copies a frame behind the last one. Only the appending thread calls it, without the lock. */
     void copyFrame(Buffer frame, int frameSize) {
-        if (size == 0) {
+        if (buffer.size() == 0) {
             buffer = memory.allocate(capacity);
         }
         frame.copyTo(0, buffer, size, frameSize);

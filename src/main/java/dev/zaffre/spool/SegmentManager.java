@@ -1,7 +1,6 @@
 package dev.zaffre.spool;
 
 import dev.zaffre.memory.Buffer;
-import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.spool.Segment.State;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -18,7 +17,7 @@ final class SegmentManager {
 
     private final SpoolLock lock;
     private final SpoolBudget budget;
-    private final MemoryPool pool;
+    private final SegmentAllocator allocator;
     private final SegmentStore store;
     private final Executor ioExecutor;
 
@@ -29,16 +28,17 @@ final class SegmentManager {
     private boolean hasLastWriteFailed;
     private long lastWriteNanos;
 
-    SegmentManager(SpoolLock lock, SpoolBudget budget, MemoryPool pool, SegmentStore store, Executor ioExecutor) {
+    SegmentManager(
+            SpoolLock lock, SpoolBudget budget, SegmentAllocator allocator, SegmentStore store, Executor ioExecutor) {
         this.lock = lock;
         this.budget = budget;
-        this.pool = pool;
+        this.allocator = allocator;
         this.store = store;
         this.ioExecutor = ioExecutor;
     }
 
     Segment createSegment(long firstRow, int capacity) {
-        return new Segment(nextSegmentId++, firstRow, capacity, pool.createContext());
+        return new Segment(nextSegmentId++, firstRow, capacity, allocator.takeAllocation(capacity));
     }
 
     void admitSegment(Segment segment) {

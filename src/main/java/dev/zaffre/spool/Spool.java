@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 /** A coordinator's store of query results, in memory and then on disk, with admission by reservation. Thread-safe. */
 public final class Spool implements AutoCloseable {
     private static final int IO_THREAD_COUNT = 4;
-    /** How often page timeouts and failed writes are looked at while nothing else happens. */
+    /** How often page timeouts, failed writes and spare buffers are checked while nothing else happens. */
     private static final long TICK_MILLIS = 100;
     /** The budget enforces the memory limit. The pool also holds pending segments and the buffers of cursors. */
     private static final long POOL_HEADROOM = 256 << 20;
@@ -25,6 +25,7 @@ public final class Spool implements AutoCloseable {
     final SpaceScheduler scheduler;
 
     private final SpoolBudget budget;
+    private final SegmentAllocator allocator;
     private final ScheduledThreadPoolExecutor ioExecutor;
 
     /** Creates a spool that owns {@code directory}, and removes the files of an earlier process from it. */
@@ -43,9 +44,11 @@ public final class Spool implements AutoCloseable {
                 IO_THREAD_COUNT,
                 Thread.ofPlatform().name("spool-io-", 0).daemon().factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
-        manager = new SegmentManager(lock, budget, pool, store, ioExecutor);
+        allocator = new SegmentAllocator(lock, pool, ioExecutor);
+        manager = new SegmentManager(lock, budget, allocator, store, ioExecutor);
         scheduler = new SpaceScheduler(budget, manager, configuration.get(SpoolSettings.PAGE_TIMEOUT));
-        ioExecutor.scheduleWithFixedDelay(() -> lock.update(() -> {}), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ioExecutor.scheduleWithFixedDelay(
+                () -> lock.update(allocator::freeIdleSpares), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         metrics.registerGauge(
                 "zaffre_spool_memory_bytes",
                 "Memory that holds result rows.",
@@ -82,6 +85,7 @@ public final class Spool implements AutoCloseable {
     @Override
     public void close() {
         ioExecutor.close();
+        lock.update(allocator::freeSpares);
         pool.trim();
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.spool;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
 
 /**
  * The space policy. <em>Committed</em> bytes are what results hold or have reserved, wherever it is stored; memory and
@@ -17,7 +18,7 @@ final class SpoolBudget {
     private static final long MAX_SMALL_RESULT_SIZE = 32 << 20;
     private static final long MAX_PAGE_RESERVE = 512 << 20;
     private static final int MIN_SEGMENT_SIZE = 16 << 10;
-    private static final int MAX_SEGMENT_SIZE = 4 << 20;
+    private static final int MAX_SEGMENT_SIZE = SegmentAllocator.MAX_CAPACITY + Buffer.PADDING;
 
     /** What space is needed for. Each purpose may fill a larger share of a limit than the one before. */
     enum Purpose {

@@ -89,6 +89,18 @@ class SpoolTest {
         }
     }
 
+    @Test
+    void spareBuffersOfALargeResultAreFreedOnceItStopsGrowing() {
+        try (Spool largeSpool =
+                new Spool(store, new Configuration(Map.of("spool.memory_limit", "1GB")), new Metrics())) {
+            SpooledResult result = largeSpool.admitResult(NumberedRows.TYPES, 0);
+            appendRows(result, 300_000);
+            NumberedRows.assertRows(result, awaitPage(result, 150_000, 150_000), 0);
+            awaitPage(result, 300_000, 1);
+            Polling.waitUntil("the pool is empty", () -> largeSpool.pool.getUsedBytes() == 0);
+        }
+    }
+
     private SpooledResult admitResult(long expectedBytes) {
         results.add(spool.admitResult(NumberedRows.TYPES, expectedBytes));
         return results.getLast();

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 
 /**
  * Times the codec, the spool and the HTTP API on {@link ExportRows}, without an engine. Arguments: a spool directory,
- * a pattern for the groups to run (codec, export, cursors), and any settings as KEY=VALUE.
+ * a pattern for the groups to run (codec, append, export, cursors), and any settings as KEY=VALUE.
  */
 public final class SpoolBenchmark {
     private static final int REPETITION_COUNT = 5;
@@ -56,6 +56,9 @@ public final class SpoolBenchmark {
                 new SpoolBenchmark(Path.of(arguments[0]), List.of(arguments).subList(2, arguments.length));
         if ("codec".matches(arguments[1])) {
             benchmark.measureCodec();
+        }
+        if ("append".matches(arguments[1])) {
+            benchmark.measureFirstResult();
         }
         if ("export".matches(arguments[1])) {
             measureLoopback();
@@ -116,11 +119,18 @@ public final class SpoolBenchmark {
         }
     }
 
+    /** Times 50M rows into memory that the process has never touched. */
+    private void measureFirstResult() {
+        try (ApiHarness api = startServer("4GB")) {
+            spoolResult(api, 10, true);
+            long startNanos = System.nanoTime();
+            spoolResult(api, 50_000_000 / ExportRows.BATCH_ROW_COUNT, true);
+            System.out.printf("first result of 50M rows: %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
+        }
+    }
+
     private void measureExport(String tier, String memoryLimit) throws Exception {
         try (ApiHarness api = startServer(memoryLimit)) {
-            long startNanos = System.nanoTime();
-            api.deleteQuery(spoolResult(api, EXPORT_FRAME_COUNT, true));
-            System.out.printf("%s: first result, %d ms%n", tier, (System.nanoTime() - startNanos) / 1_000_000);
             measureRate(tier + ": append, M rows/s", () -> {
                 api.deleteQuery(spoolResult(api, EXPORT_FRAME_COUNT, true));
                 return (long) EXPORT_FRAME_COUNT * ExportRows.BATCH_ROW_COUNT;
