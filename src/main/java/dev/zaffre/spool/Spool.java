@@ -7,7 +7,6 @@ import dev.zaffre.memory.MemoryPool;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** A coordinator's store of query results, in memory and then on disk, with admission by reservation. Thread-safe. */
@@ -43,7 +42,8 @@ public final class Spool implements AutoCloseable {
         ioExecutor = new ScheduledThreadPoolExecutor(
                 IO_THREAD_COUNT,
                 Thread.ofPlatform().name("spool-io-", 0).daemon().factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
+                // A write that ends during close still deletes its file.
+                (task, _) -> task.run());
         allocator = new SegmentAllocator(lock, pool, ioExecutor);
         manager = new SegmentManager(lock, budget, allocator, store, ioExecutor);
         scheduler = new SpaceScheduler(budget, manager, configuration.get(SpoolSettings.PAGE_TIMEOUT));

@@ -191,11 +191,15 @@ public final class QueryRegistry implements AutoCloseable {
         for (Query query : openQueries.values()) {
             query.enforceTimeout(timeout);
             if (query.isIdleFor(idleTimeout)) {
-                expiredIds.add(query.getId());
-                openQueries.remove(query.getId());
-                query.abortQuery(createExpiryError());
+                expireQuery(query);
             }
         }
+    }
+
+    private void expireQuery(Query query) {
+        expiredIds.add(query.getId());
+        openQueries.remove(query.getId());
+        query.abortQuery(createExpiryError());
     }
 
     private ZaffreException createExpiryError() {
