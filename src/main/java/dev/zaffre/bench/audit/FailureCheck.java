@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 record FailureCheck(History history) {
     /** A query that lacks workers or data must fail within this time. */
     private static final Duration FAILURE_LIMIT = Duration.ofSeconds(30);
+    /** The time after a fault in which nodes may still be reconnecting, or a client may see an earlier error. */
+    private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(5);
 
     Stream<Violation> findViolations(QueryTrace trace) {
         return Stream.concat(
@@ -50,20 +52,18 @@ record FailureCheck(History history) {
         return Optional.of(Violation.of(guarantee, trace, request, "No fault permits this error"));
     }
 
+    /** The workload has no ties and no floating-point sums, so the loss of a replica permits no error at all. */
     private boolean permitsError(Fault fault, QueryTrace trace, Request request) {
-        boolean wasSpooled = wasSpooled(trace, request);
         boolean hitsCoordinator = history.hitsCoordinator(fault, trace);
-        boolean isOutage = !wasSpooled && (hitsCoordinator || fault.target() == Target.OUTAGE);
+        boolean canStopExecution = !wasSpooled(trace, request)
+                && request.time().endMs()
+                        <= fault.time().extendBy(RECOVERY_LIMIT).endMs();
+        boolean isOutage = hitsCoordinator || fault.target() == Target.OUTAGE;
         return switch (((Failure) request.response()).code()) {
             case Failure.CONNECTION_FAILED -> hitsCoordinator;
             case "QUERY_NOT_FOUND" -> hitsCoordinator && fault.kind().endsProcess();
-            case "DATA_UNAVAILABLE" -> isOutage;
-            case "LOOKUP_FAILED" -> isOutage || (!wasSpooled && fault.target() == Target.SIMULATOR);
-            case "WORKER_LOST" ->
-                isOutage
-                        || (!wasSpooled
-                                && fault.target() == Target.WORKER
-                                && trace.streamPages().findAny().isPresent());
+            case "DATA_UNAVAILABLE", "WORKER_LOST" -> canStopExecution && isOutage;
+            case "LOOKUP_FAILED" -> canStopExecution && (isOutage || fault.target() == Target.SIMULATOR);
             default -> false;
         };
     }

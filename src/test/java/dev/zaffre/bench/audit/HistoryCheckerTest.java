@@ -103,12 +103,13 @@ class HistoryCheckerTest {
         assertViolation(expected);
     }
 
-    @Test
-    void aFaultDoesNotPermitAnEarlierError() {
+    @ParameterizedTest
+    @CsvSource({"1000, RECOVERY", "2500, ", "9000, RECOVERY"})
+    void anOutagePermitsNoEarlierAndNoMuchLaterError(long errorMs, @Nullable Guarantee expected) {
         addOutage(2000, 3000);
-        addQuery(createFetch(10, 1000, new Failure("WORKER_LOST", "")));
+        addQuery(createFetch(10, errorMs, new Failure("WORKER_LOST", "")));
 
-        assertViolation(Guarantee.RECOVERY);
+        assertViolation(expected);
     }
 
     @Test
