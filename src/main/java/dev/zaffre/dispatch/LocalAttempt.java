@@ -15,6 +15,7 @@ public final class LocalAttempt {
     private final QueryExchanges exchanges;
     private final List<PipelineAssembler> assemblers = new ArrayList<>();
     private final List<Task> tasks = new ArrayList<>();
+    private final CompletableFuture<Void> completion;
     private final CompletableFuture<Void> end;
 
     LocalAttempt(
@@ -38,21 +39,27 @@ public final class LocalAttempt {
             releaseResources();
             throw e;
         }
-        end = CompletableFuture.allOf(tasks.stream().map(Task::getCompletion).toArray(CompletableFuture[]::new))
-                .exceptionally(_ -> null)
+        completion = CompletableFuture.allOf(tasks.stream().map(Task::getCompletion).toArray(CompletableFuture[]::new));
+        end = completion.exceptionally(_ -> null)
                 .thenRun(this::releaseResources);
     }
 
-    /** Runs the tasks. When one fails, {@code onFailure} is called and the others are cancelled. */
-    public void start(Consumer<Throwable> onFailure) {
+    /**
+     * Runs the tasks, and returns a future that completes when all have ended without a failure. When one fails, the
+     * future fails at once and the others are cancelled.
+     */
+    public CompletableFuture<Void> start() {
+        CompletableFuture<Void> outcome = new CompletableFuture<>();
         for (Task task : tasks) {
             var _ = task.getCompletion().exceptionally(failure -> {
-                onFailure.accept(failure);
+                outcome.completeExceptionally(failure);
                 cancel();
                 return null;
             });
             task.wake();
         }
+        var _ = completion.thenRun(() -> outcome.complete(null));
+        return outcome;
     }
 
     public void cancel() {

@@ -66,7 +66,10 @@ final class WorkerAttempt {
                 }
             }
         }
-        tasks.start(failure -> reportFailure(ZaffreException.from(failure), null));
+        var _ = tasks.start().exceptionally(failure -> {
+            reportFailure(ZaffreException.from(failure), null);
+            return null;
+        });
         peers.forEach((address, peer) ->
                 unwatchActions.add(monitor.watch(peer, () -> reportFailure(peer.createCloseException(), address))));
     }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try to run a plan on one layout. Its id is in every message, so nothing that a worker sends for it, however late,
@@ -61,26 +62,26 @@ final class Attempt {
      */
     CompletableFuture<Void> start(
             Map<Integer, ImageDescriptor> images, boolean small, Consumer<WorkerSession> onSuspicion) {
-        List<CompletableFuture<?>> acceptances = new ArrayList<>();
+        List<CompletableFuture<Void>> acceptances = new ArrayList<>();
         layout.groupsByWorker().forEach((worker, groups) -> {
             watchWorker(worker, () -> onSuspicion.accept(worker));
             acceptances.add(worker.getConnection()
                     .call(ControlMessages.START, new Start(id, groups, images, small), callTimeout)
-                    .whenComplete((_, failure) -> {
-                        if (failure != null) {
-                            fail(failure);
-                        }
-                    }));
+                    .thenAccept(_ -> {}));
         });
+        // allOf would report a rejection only after the slowest worker has answered.
+        acceptances.forEach(acceptance -> acceptance.exceptionally(this::fail));
         var _ = CompletableFuture.allOf(acceptances.toArray(CompletableFuture[]::new))
-                .thenRun(() -> rootTask.start(this::fail))
-                .thenCompose(_ -> rootTask.getEnd())
-                .thenRun(() -> outcome.complete(null));
+                .thenCompose(_ -> rootTask.start())
+                .thenRun(() -> outcome.complete(null))
+                .exceptionally(this::fail);
         return outcome;
     }
 
-    void fail(Throwable failure) {
+    @Nullable
+    Void fail(Throwable failure) {
         outcome.completeExceptionally(ZaffreException.from(failure));
+        return null;
     }
 
     /**

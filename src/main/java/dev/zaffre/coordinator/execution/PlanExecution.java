@@ -62,16 +62,19 @@ final class PlanExecution implements FileLocations {
     /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
     void run(ResultTarget target) {
         try {
-            while (!target.isComplete()) {
+            while (true) {
                 long startNanos = System.nanoTime();
                 try {
                     scope.checkCancellation();
                     sampleRanges();
                     runAttempt(new LayoutRequest(plan, listRemainingSplits(target), samplesByFragment), target);
+                    return;
                 } catch (ZaffreException failure) {
-                    if (!target.isComplete()) {
-                        prepareRetry(failure, retries.getBackoff(failure, getTimeSince(startNanos)), target);
+                    // A worker may be lost between the last row and the release.
+                    if (target.isComplete()) {
+                        return;
                     }
+                    prepareRetry(failure, retries.getBackoff(failure, getTimeSince(startNanos)), target);
                 }
             }
         } finally {
