@@ -4,6 +4,7 @@ import dev.zaffre.bench.data.Shard;
 import dev.zaffre.common.Node;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.NodeSettings;
 import dev.zaffre.coordinator.Coordinator;
 import dev.zaffre.simulator.LookupSimulator;
 import dev.zaffre.worker.Worker;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -59,7 +61,7 @@ abstract class NodeCommand implements Callable<Integer> {
     @Mixin
     SettingsOption settings;
 
-    abstract Node startNode(NodeOptions options) throws IOException;
+    abstract Node startNode(NodeOptions options) throws IOException, InterruptedException;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -83,6 +85,13 @@ abstract class NodeCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
+    private static void warmUp(NodeOptions options) throws IOException, InterruptedException {
+        Duration duration = options.configuration().get(NodeSettings.WARM_UP);
+        if (duration.isPositive()) {
+            JitWarmUp.run(options.directory().resolve("warm-up"), duration);
+        }
+    }
+
     private String resolveAdvertisedHost() throws IOException {
         if (advertisedHost != null) {
             return advertisedHost;
@@ -95,7 +104,8 @@ abstract class NodeCommand implements Callable<Integer> {
     @Command(name = "coordinator", description = "Run a coordinator in the foreground.")
     static final class CoordinatorCommand extends NodeCommand {
         @Override
-        Node startNode(NodeOptions options) throws IOException {
+        Node startNode(NodeOptions options) throws IOException, InterruptedException {
+            warmUp(options);
             return new Coordinator(options);
         }
     }
@@ -103,10 +113,11 @@ abstract class NodeCommand implements Callable<Integer> {
     @Command(name = "worker", description = "Run a worker in the foreground.")
     static final class WorkerCommand extends NodeCommand {
         @Override
-        Node startNode(NodeOptions options) throws IOException {
+        Node startNode(NodeOptions options) throws IOException, InterruptedException {
             if (coordinators.isEmpty()) {
                 throw Arguments.createError("A worker requires --coordinators");
             }
+            warmUp(options);
             return new Worker(options);
         }
     }

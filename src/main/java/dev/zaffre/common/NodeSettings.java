@@ -2,6 +2,7 @@ package dev.zaffre.common;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 
 /** The share of its machine that a node may use. The defaults of other settings derive from it. */
@@ -17,7 +18,12 @@ public final class NodeSettings {
             "Memory that this node may use. Default: all, divided among the nodes of a local cluster.",
             _ -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                     .getTotalMemorySize());
-    public static final List<Setting<?>> ALL = List.of(CPU_COUNT, MEMORY);
+    public static final Setting<Duration> WARM_UP = new Setting<>(
+            "node.warm_up",
+            "How long a coordinator or worker runs synthetic queries before it joins. Default: 8s with 4 cores or more, else 0.",
+            Units::parseDuration,
+            configuration -> Duration.ofSeconds(configuration.get(CPU_COUNT) >= 4 ? 8 : 0));
+    public static final List<Setting<?>> ALL = List.of(CPU_COUNT, MEMORY, WARM_UP);
 
     private NodeSettings() {}
 }

@@ -7,7 +7,6 @@ import dev.zaffre.execution.TaskScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** The tasks of one query attempt on this node. Its memory is freed as soon as the last of them ends. */
 public final class LocalAttempt {
@@ -39,9 +38,9 @@ public final class LocalAttempt {
             releaseResources();
             throw e;
         }
-        completion = CompletableFuture.allOf(tasks.stream().map(Task::getCompletion).toArray(CompletableFuture[]::new));
-        end = completion.exceptionally(_ -> null)
-                .thenRun(this::releaseResources);
+        completion =
+                CompletableFuture.allOf(tasks.stream().map(Task::getCompletion).toArray(CompletableFuture[]::new));
+        end = completion.exceptionally(_ -> null).thenRun(this::releaseResources);
     }
 
     /**
