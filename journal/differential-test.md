@@ -19,7 +19,7 @@ tables, not the Parquet files, so the two engines share no reader.
 | A NULL field in a row value matches in IN | Avoids it |
 | The argument of an aggregate is evaluated before its FILTER | Avoids arguments that can fail |
 
-One generated query in about 4,000 (seed 5, 400 queries) failed inside DuckDB with an internal binder error.
+One generated query (seed 5, 400 queries) failed inside DuckDB with an internal binder error.
 
 ## What it found
 

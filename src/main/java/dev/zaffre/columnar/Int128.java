@@ -109,7 +109,7 @@ public final class Int128 {
         return exponent == 0 || tryMultiply(POWER_LOWS[exponent], POWER_HIGHS[exponent]);
     }
 
-    public int compareTo(Int128 other) {
+    public int compareWith(Int128 other) {
         return compare(low, high, other.low, other.high);
     }
 

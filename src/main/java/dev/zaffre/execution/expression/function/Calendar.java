@@ -49,7 +49,7 @@ final class Calendar {
     }
 
     /** Adds months; a day past the end of the resulting month becomes its last day. */
-    static long addMonths(long day, long monthCount) {
+    static long addMonths(long day, int monthCount) {
         long month = getMonth(day);
         return Math.min(
                 getFirstDay(month + monthCount) + day - getFirstDay(month), getFirstDay(month + monthCount + 1) - 1);

@@ -101,7 +101,7 @@ public final class ComparisonKernel implements Kernel {
             } else if (!rightValue.tryScaleUp(rightExponent)) {
                 output.setLong(row, testOrder(0, rightSign));
             } else {
-                output.setLong(row, testOrder(leftValue.compareTo(rightValue), 0));
+                output.setLong(row, testOrder(leftValue.compareWith(rightValue), 0));
             }
         }
     }
@@ -128,7 +128,7 @@ public final class ComparisonKernel implements Kernel {
     }
 
     private long testOrder(long left, long right) {
-        return (outcomeMask >>> (1 + testLess(right, left) - testLess(left, right))) & 1;
+        return ((long) outcomeMask >>> (1 + testLess(right, left) - testLess(left, right))) & 1;
     }
 
     private static int testLess(long left, long right) {
