@@ -77,6 +77,10 @@ public final class ImageStore implements AutoCloseable {
                 configuration.get(BroadcastSettings.RETENTION),
                 configuration.get(BroadcastSettings.LEASE_TIMEOUT));
         sections = new SectionCache(directory, limits, new SectionDownloader(transport, metrics.receivedBytes()));
+        nodeMetrics.registerGauge(
+                "zaffre_broadcast_mapped_bytes",
+                "Mapped files of shared images. Those in use may exceed worker.cache_limit; the kernel can reclaim their pages.",
+                sections::getLoadedBytes);
         selections = new SelectionCache(selectionLimit, backgroundExecutor);
         inlineImages = new InlineImages(metrics);
         builder = new ImageBuilder(sections, directory, transport.getAddress(), metrics, buildExecutor);

@@ -25,6 +25,8 @@ public final class MemoryContext implements AutoCloseable {
     private static final double SMALL_STATE_SPILL_THRESHOLD = 0.85;
 
     private static final int SMALL_STATE_DIVISOR = 64;
+    /** Kept free below the thresholds, because the batches and frames of a spill do not shrink with the pool. */
+    private static final long MAX_BUFFER_RESERVE = 4 << 20;
 
     private final MemoryPool pool;
     private final @Nullable MemoryContext parent;
@@ -117,7 +119,9 @@ public final class MemoryContext implements AutoCloseable {
         long grownSize = usedBytes.get() + byteCount;
         double threshold =
                 grownSize <= pool.getLimit() / SMALL_STATE_DIVISOR ? SMALL_STATE_SPILL_THRESHOLD : SPILL_THRESHOLD;
-        return grownSize <= GUARANTEED_BYTES || pool.getUsedBytes() + byteCount <= pool.getLimit() * threshold;
+        long bufferReserve = Math.min(pool.getLimit() / 4, MAX_BUFFER_RESERVE);
+        return grownSize <= GUARANTEED_BYTES
+                || pool.getUsedBytes() + byteCount + bufferReserve <= pool.getLimit() * threshold;
     }
 
     /** Returns the bytes of this context and its descendants. */

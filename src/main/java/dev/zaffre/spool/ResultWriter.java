@@ -20,6 +20,9 @@ public interface ResultWriter {
     @Nullable
     CompletableFuture<?> getBlocker();
 
+    /** Returns whether a fetch is waiting for rows that the spool does not have yet. */
+    boolean isAwaited();
+
     /** Ends the result, also while blocked. The query is SPOOLED as soon as the last frame has its space. */
     void finish();
 

@@ -59,6 +59,11 @@ public final class SpooledResult implements ResultWriter {
     }
 
     @Override
+    public boolean isAwaited() {
+        return lock.read(() -> state.findNearestFetch() != null);
+    }
+
+    @Override
     public void finish() {
         lock.update(state::finishRows);
     }

@@ -143,6 +143,39 @@ class RecoveryTest {
         waitUntilWorkersAreIdle();
     }
 
+    @Test
+    void queriesWithIdleClientsYieldTheWorkersAndContinueExactly() throws IOException {
+        // The workers admit one export at a time. The latency lets the spool admit all three before the first fills it.
+        startCluster(Map.of(
+                "spool.memory_limit",
+                "2MB",
+                "spool.disk_limit",
+                "2MB",
+                "worker.memory_limit",
+                "10MB",
+                "lookup_simulator.latency",
+                "100ms"));
+        String sorted = "SELECT sale_id, sale_time, amount FROM sales ORDER BY amount, sale_id";
+        List<String> resumedRows = new ArrayList<>();
+        List<String> expectedRows = new ArrayList<>();
+        List<String> sortedRows = new ArrayList<>();
+        try (Query partlyRead = client.submit(QueryRequest.of(EXPORT));
+                Query fullyRead = client.submit(QueryRequest.of(EXPORT));
+                Query unread = client.submit(QueryRequest.of(sorted))) {
+            QueryRows.appendPage(partlyRead, resumedRows, 7_777);
+            assertThat(QueryRows.fetchCount(client, "SELECT count(sale_time) FROM sales"))
+                    .isEqualTo(600_000);
+            QueryRows.appendRemainingPages(fullyRead, expectedRows);
+            QueryRows.appendRemainingPages(partlyRead, resumedRows);
+            QueryRows.appendRemainingPages(unread, sortedRows);
+        }
+        resumedRows.sort(null);
+        expectedRows.sort(null);
+        assertThat(resumedRows.equals(expectedRows)).isTrue();
+        assertThat(sortedRows.equals(QueryRows.fetchAll(client, sorted))).isTrue();
+        waitUntilWorkersAreIdle();
+    }
+
     private void startCluster(Map<String, String> settings) {
         cluster =
                 TestCluster.start(dataDirectory, stateDirectory, 3, List.of("customer_profile:customer_id"), settings);

@@ -45,14 +45,16 @@ public final class QueryRows {
         return Long.parseLong(row, 1, row.length() - 1, 10);
     }
 
+    public static QueryStatus fetchStatus(Query query) {
+        try {
+            return query.fetchStatus();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     public static void waitUntilSpooled(Query query) {
-        TestCluster.waitUntil("the query is spooled", () -> {
-            try {
-                return query.fetchStatus().state() == QueryStatus.State.SPOOLED;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        TestCluster.waitUntil("the query is spooled", () -> fetchStatus(query).state() == QueryStatus.State.SPOOLED);
     }
 
     public static void assertFailure(ErrorCode expectedCode, ThrowingCallable request) {

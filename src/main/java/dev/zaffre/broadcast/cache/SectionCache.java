@@ -125,13 +125,21 @@ public final class SectionCache implements AutoCloseable {
 
     /** Returns the memory of loaded shared sections, up to the limit: the excess is in use, and is not retained. */
     public synchronized long getCachedBytes() {
-        return Math.min(limits.memoryBytes(), sumLoadedBytes());
+        return Math.min(limits.memoryBytes(), getLoadedBytes());
+    }
+
+    /** Returns the size of the loaded shared sections, those beyond the limit included. */
+    public synchronized long getLoadedBytes() {
+        return sections.values().stream()
+                .filter(section -> section.id.shared())
+                .mapToLong(CachedSection::getLoadedBytes)
+                .sum();
     }
 
     /** Applies the limits and ends expired leases. Call it a few times a second. */
     public synchronized void evictIdleSections() {
         long nowNanos = System.nanoTime();
-        long loadedBytes = sumLoadedBytes();
+        long loadedBytes = getLoadedBytes();
         long diskBytes = sections.keySet().stream().mapToLong(SectionId::size).sum();
         for (CachedSection section : List.copyOf(sections.values())) {
             if (!section.isIdle(nowNanos)) {
@@ -251,14 +259,6 @@ public final class SectionCache implements AutoCloseable {
         return sections.values().stream()
                 .filter(section -> section.id.imageId().equals(imageId))
                 .toList();
-    }
-
-    @GuardedBy("this")
-    private long sumLoadedBytes() {
-        return sections.values().stream()
-                .filter(section -> section.id.shared())
-                .mapToLong(CachedSection::getLoadedBytes)
-                .sum();
     }
 
     private CachedSection createSection(SectionId id, MemoryPool queryPool) {

@@ -76,7 +76,7 @@ final class DistributedQuery implements PreparedQuery {
 
     private void run(String queryId, ResultWriter writer) {
         try (tables) {
-            execution.run(new SpoolTarget(plan, writer));
+            execution.run(new SpoolTarget(plan, writer, memoryShortage));
         } catch (RuntimeException | Error e) {
             ZaffreException failure = ZaffreException.from(e);
             if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {

@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class PlanExecution implements FileLocations {
     /** A query that scans no more rows than this may use the memory that workers keep from large ones. */
     private static final long SMALL_QUERY_ROW_COUNT = 5_000_000;
+    /** A larger result may hold its workers' memory for as long as its client likes, so its query is never small. */
+    private static final long SMALL_RESULT_ROW_COUNT = 100_000;
+    /** A suspended query goes on after this time even without a fetch, because its client may wait for SPOOLED. */
+    private static final Duration MAX_SUSPENSION = Duration.ofSeconds(30);
+
+    private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final QueryPlan plan;
     private final TableSnapshot tables;
@@ -36,7 +42,8 @@ final class PlanExecution implements FileLocations {
     private final Map<Integer, List<List<Literal>>> samplesByFragment = new HashMap<>();
     private final RetryPolicy retries = new RetryPolicy();
     private final boolean small;
-    private final long createdNanos = System.nanoTime();
+    private long queuedSinceNanos = System.nanoTime();
+    private boolean wasSuspended;
     private @Nullable ImageLease imageLease;
 
     PlanExecution(QueryPlan plan, TableSnapshot tables, ExecutionServices services, QueryScope scope) {
@@ -52,7 +59,7 @@ final class PlanExecution implements FileLocations {
                 rowCount += splits.stream().mapToLong(Split::rowCount).sum();
             }
         }
-        small = rowCount <= SMALL_QUERY_ROW_COUNT;
+        small = rowCount <= SMALL_QUERY_ROW_COUNT && plan.estimatedRowCount() <= SMALL_RESULT_ROW_COUNT;
     }
 
     boolean isSmall() {
@@ -69,6 +76,8 @@ final class PlanExecution implements FileLocations {
                     sampleRanges();
                     runAttempt(new LayoutRequest(plan, listRemainingSplits(target), samplesByFragment), target);
                     return;
+                } catch (SuspensionException _) {
+                    suspendUntilAwaited(target);
                 } catch (ZaffreException failure) {
                     // A worker may be lost between the last row and the release.
                     if (target.isComplete()) {
@@ -101,10 +110,23 @@ final class PlanExecution implements FileLocations {
         }
         scope.countRetry();
         target.prepareRetry();
-        if (wasRejected) {
-            services.memoryShortage().recordRejection(small, getTimeSince(createdNanos));
+        // Queries that nobody reads must not suspend each other in turn.
+        if (wasRejected && (!wasSuspended || target.isAwaited())) {
+            services.memoryShortage().recordRejection(small, getTimeSince(queuedSinceNanos));
         }
         scope.sleep(backoff);
+    }
+
+    private void suspendUntilAwaited(ResultTarget target) {
+        wasSuspended = true;
+        releaseImages();
+        scope.countRetry();
+        target.prepareRetry();
+        long startNanos = System.nanoTime();
+        while (!target.isAwaited() && getTimeSince(startNanos).compareTo(MAX_SUSPENSION) < 0) {
+            scope.sleep(FETCH_POLL_INTERVAL);
+        }
+        queuedSinceNanos = System.nanoTime();
     }
 
     private void sampleRanges() {

@@ -18,6 +18,11 @@ interface ResultTarget {
     /** Returns whether another attempt is very likely to succeed, so that it is better than waiting for a silent worker. */
     boolean isRetrySafe();
 
+    /** Returns whether something waits for more rows now. */
+    default boolean isAwaited() {
+        return true;
+    }
+
     /** Returns whether every row of {@code split} is in the result already. */
     default boolean hasAllRowsOf(Split split) {
         return false;

@@ -46,11 +46,17 @@ final class RetryPolicy {
             return Duration.ZERO;
         }
         return switch (failure.getCode()) {
-            case BUSY -> computeBackoff(++rejectionCount);
+            case BUSY -> handleRejection();
             case DATA_CORRUPT -> handleCorruption(failure);
             case DATA_UNAVAILABLE, WORKER_LOST -> handleOutage(failure, runTime);
             default -> throw failure;
         };
+    }
+
+    /** The workers and files of a rejected attempt were all there, so any outage has ended. */
+    private Duration handleRejection() {
+        failureCount = 0;
+        return computeBackoff(++rejectionCount);
     }
 
     /** A worker withdraws a damaged copy before it reports it, so the next attempt reads a replica. */

@@ -17,6 +17,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.storage.Split;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,9 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class SpoolTarget implements ResultTarget {
     private static final int FIRST_FRAME_SIZE = 64 << 10;
     private static final int FRAME_SIZE = 512 << 10;
+    /** A client that has freed no spool space for this long is idle. */
+    private static final Duration IDLE_TIME = Duration.ofSeconds(2);
 
     private final QueryPlan plan;
     private final ResultWriter writer;
+    private final MemoryShortage memoryShortage;
     private final boolean hasSequencePerSplit;
     /** A subquery may give other rows when it runs again, and then every spooled row has to be checked. */
     private final boolean skipsCompleteSplits;
@@ -38,7 +42,8 @@ final class SpoolTarget implements ResultTarget {
     private volatile boolean hasRows;
     private volatile boolean complete;
 
-    SpoolTarget(QueryPlan plan, ResultWriter writer) {
+    SpoolTarget(QueryPlan plan, ResultWriter writer, MemoryShortage memoryShortage) {
+        this.memoryShortage = memoryShortage;
         this.plan = plan;
         this.writer = writer;
         hasSequencePerSplit = keepsSplitOrder(plan);
@@ -73,6 +78,11 @@ final class SpoolTarget implements ResultTarget {
     }
 
     @Override
+    public boolean isAwaited() {
+        return writer.isAwaited();
+    }
+
+    @Override
     public boolean hasAllRowsOf(Split split) {
         return completeSplitIds.contains(split.id());
     }
@@ -93,6 +103,7 @@ final class SpoolTarget implements ResultTarget {
 
     private final class Sink implements FrameSink {
         private final MemoryContext memory;
+        private long lastWriteNanos = System.nanoTime();
 
         Sink(MemoryContext memory) {
             this.memory = memory;
@@ -105,6 +116,7 @@ final class SpoolTarget implements ResultTarget {
 
         @Override
         public void write(Buffer frame, FrameTag tag) {
+            lastWriteNanos = System.nanoTime();
             int sequence = hasSequencePerSplit ? tag.sourceId() : Batch.NO_SOURCE;
             long dropCount = ledger.countRowsToDrop(sequence);
             if (dropCount == 0) {
@@ -129,7 +141,19 @@ final class SpoolTarget implements ResultTarget {
 
         @Override
         public @Nullable CompletableFuture<?> flush() {
-            return complete ? null : writer.getBlocker();
+            CompletableFuture<?> blocker = complete ? null : writer.getBlocker();
+            if (blocker != null && tryPrepareSuspension()) {
+                throw new SuspensionException();
+            }
+            return blocker;
+        }
+
+        /** Only a result that keeps split order, or that has delivered no row, can be recomputed without risk. */
+        private boolean tryPrepareSuspension() {
+            return memoryShortage.requiresSuspension()
+                    && System.nanoTime() - lastWriteNanos > IDLE_TIME.toNanos()
+                    && !writer.isAwaited()
+                    && (skipsCompleteSplits || writer.tryReset());
         }
 
         private void append(int sequence, Buffer frame, int rowCount, long rowHash) {

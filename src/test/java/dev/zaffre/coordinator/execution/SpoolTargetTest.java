@@ -58,7 +58,7 @@ class SpoolTargetTest {
     @Property(tries = 200, seed = "5")
     void interruptedAttemptsSpoolEachRowOnce(@ForAll long seed) {
         Random random = new Random(seed);
-        SpoolTarget target = new SpoolTarget(createPlan(false), writer);
+        SpoolTarget target = new SpoolTarget(createPlan(false), writer, new MemoryShortage());
         while (!target.isComplete()) {
             runSplitAttempt(target, random);
             writer.hasDelivered |= random.nextBoolean();
@@ -95,13 +95,14 @@ class SpoolTargetTest {
 
     @Example
     void aMissingSplitNeverEndsTheResult() {
-        FrameSink sink = new SplitCountCheck(openSink(new SpoolTarget(createPlan(false), writer)), 3, false);
+        FrameSink sink = new SplitCountCheck(
+                openSink(new SpoolTarget(createPlan(false), writer, new MemoryShortage())), 3, false);
         assertThatThrownBy(() -> sink.finish(2)).hasMessageContaining("2 splits, expected 3");
         assertThat(writer.finished).isFalse();
     }
 
     private FrameSink resumeAfter(List<Long> deliveredValues) {
-        SpoolTarget target = new SpoolTarget(createPlan(true), writer);
+        SpoolTarget target = new SpoolTarget(createPlan(true), writer, new MemoryShortage());
         writeFrame(openSink(target), Batch.NO_SOURCE, deliveredValues, false);
         writer.hasDelivered = true;
         target.prepareRetry();
@@ -174,6 +175,11 @@ class SpoolTargetTest {
         @Override
         public CompletableFuture<?> getBlocker() {
             return null;
+        }
+
+        @Override
+        public boolean isAwaited() {
+            return true;
         }
 
         @Override
