@@ -6,6 +6,7 @@ import dev.zaffre.common.Units;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 
 @Command(name = "settings", description = "List the configuration keys, with their defaults for this whole machine.")
@@ -24,6 +25,7 @@ final class SettingsCommand implements Runnable {
             case Long byteCount -> Units.formatSize(byteCount);
             case Duration duration ->
                 duration.toMillisPart() == 0 ? duration.toSeconds() + "s" : duration.toMillis() + "ms";
+            case OptionalLong byteCount -> byteCount.isPresent() ? Units.formatSize(byteCount.getAsLong()) : "auto";
             case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
             default -> value.toString();
         };

@@ -31,6 +31,7 @@ public final class ProcessCluster {
                 "--data=" + dataDirectory,
                 "--state-dir=" + stateDirectory,
                 "--port=0",
+                "--set=node.warm_up=0",
                 "--lookup-table=customer_profile:customer_id");
         ZaffreCommand.run(Stream.concat(arguments, Stream.of(options)).toArray())
                 .assertSuccess();
