@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The tables as one coordinator knows them, and which workers hold their files. The coordinator adopts any newer
  * catalog that a worker reports. Half of the workers store each confirmed change, so the reports of a majority prove
- * that its catalog is the newest; until then it neither changes tables nor lets workers delete files.
+ * that its catalog is the newest; until then it serves no query, changes no table and lets no worker delete a file.
  */
 public final class CoordinatorStorage implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorStorage.class);
@@ -98,10 +98,20 @@ public final class CoordinatorStorage implements AutoCloseable {
         return ready.copy();
     }
 
-    /** Pins the current version of every table. Throws BUSY before {@link #whenReady} has completed. */
+    /**
+     * Pins the current version of every table. Throws BUSY before {@link #whenReady} has completed, and after that
+     * DATA_UNAVAILABLE for as long as the catalog may be out of date.
+     */
     public TableSnapshot pinTables() {
         if (!ready.isDone()) {
             throw new ZaffreException(ErrorCode.BUSY, "The coordinator is recovering its tables from the workers");
+        }
+        boolean isNewCluster = pins.getCurrent().getState().generation() == 0
+                && !holdings.listWorkers().isEmpty();
+        if (!hasQuorum && !isNewCluster) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "The coordinator has restarted, and waits for a majority of the workers to confirm its tables");
         }
         return new TableSnapshot(pins);
     }

@@ -111,6 +111,10 @@ public final class Transport implements AutoCloseable {
         });
     }
 
+    public boolean isClosed() {
+        return isClosed;
+    }
+
     @Override
     public void close() {
         isClosed = true;

@@ -9,9 +9,9 @@ import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.dispatch.DispatchSettings;
 import dev.zaffre.storage.WorkerStorage;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.SilenceTimer;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,18 +47,23 @@ final class CoordinatorLink {
         leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
     }
 
-    /** Runs until the transport closes. */
+    /** Joins, and joins again whenever the connection closes, until the transport does. */
     void start() {
         Connection connection = transport.connect(address);
-        CompletableFuture<?> exchange = connection.equals(joinedConnection)
-                ? connection.call(ControlMessages.HEARTBEAT, new Heartbeat(admission.isCrowded()), leaseTimeout)
-                : joinCoordinator(connection);
-        var _ = exchange.whenComplete((_, failure) -> {
-            if (failure != null) {
-                dropConnection(connection, ZaffreException.from(failure).getMessage());
-            }
-            var _ = transport.getScheduler().schedule(this::start, interval.toNanos(), TimeUnit.NANOSECONDS);
-        });
+        connection.addCloseListener(() -> scheduleRestart(connection));
+        SilenceTimer.start(connection, interval, leaseTimeout, silence -> sendHeartbeat(connection, silence));
+        // The coordinator learns which files the worker holds before it may send work.
+        var _ = storage.connect(connection)
+                .thenCompose(_ -> connection.call(ControlMessages.JOIN, join, leaseTimeout))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        connection.close(ZaffreException.from(failure).getMessage());
+                        return;
+                    }
+                    joinedConnection = connection;
+                    lastFailureMessage = "";
+                    LOGGER.info("Joined the coordinator {}", connection);
+                });
     }
 
     boolean isJoined() {
@@ -66,22 +71,21 @@ final class CoordinatorLink {
         return connection != null && connection.isOpen();
     }
 
-    /** The coordinator learns which files the worker holds before it may send work. */
-    private CompletableFuture<?> joinCoordinator(Connection connection) {
-        return storage.connect(connection)
-                .thenCompose(_ -> connection.call(ControlMessages.JOIN, join, leaseTimeout))
-                .thenRun(() -> {
-                    joinedConnection = connection;
-                    lastFailureMessage = "";
-                    LOGGER.info("Joined the coordinator {}", connection);
-                });
+    /** A worker that hears nothing falls silent too, so that a one-way partition is suspected as quickly as a full one. */
+    private void sendHeartbeat(Connection connection, Duration silence) {
+        if (connection.equals(joinedConnection) && silence.compareTo(interval.multipliedBy(2)) <= 0) {
+            var _ = connection.call(ControlMessages.HEARTBEAT, new Heartbeat(admission.isCrowded()), leaseTimeout);
+        }
     }
 
-    private void dropConnection(Connection connection, String message) {
-        connection.close(message);
+    private void scheduleRestart(Connection closedConnection) {
+        String message = closedConnection.createCloseException().getMessage();
         if (!message.equals(lastFailureMessage)) {
             lastFailureMessage = message;
             LOGGER.warn("Not joined to the coordinator at {}: {}", address, message);
+        }
+        if (!transport.isClosed()) {
+            var _ = transport.getScheduler().schedule(this::start, interval.toNanos(), TimeUnit.NANOSECONDS);
         }
     }
 }

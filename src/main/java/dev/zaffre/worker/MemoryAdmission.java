@@ -12,7 +12,7 @@ import dev.zaffre.memory.MemoryPool;
  */
 final class MemoryAdmission {
     /** The batches, frames and unspillable state of a typical task. */
-    private static final long BYTES_PER_TASK = 2 << 20;
+    private static final long BYTES_PER_TASK = 1 << 20;
 
     private static final double LARGE_ATTEMPT_SHARE = 0.35;
     private static final double SMALL_ATTEMPT_SHARE = 0.6;

@@ -10,13 +10,12 @@ import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.dispatch.DispatchSettings;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.SilenceTimer;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,21 +24,17 @@ import org.slf4j.LoggerFactory;
  * The workers that have joined this coordinator, and the failure detector.
  *
  * <p>A silent worker is first suspected, which moves the queries that can move without risk, and much later dropped.
- * Silence is counted in ticks of the thread that reads the worker's heartbeats, not by the clock, so a coordinator that
- * is paused or starved blames no worker for it.
  */
 public final class Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
 
     private final ConcurrentNavigableMap<String, WorkerSession> sessionsById = new ConcurrentSkipListMap<>();
-    private final long tickNanos;
+    private final Duration tick;
     private final Duration suspicionTimeout;
     private final Duration leaseTimeout;
 
     public Membership(Transport transport, Configuration configuration, Metrics metrics) {
-        tickNanos = Math.max(
-                1_000_000,
-                configuration.get(DispatchSettings.HEARTBEAT_INTERVAL).toNanos() / 2);
+        tick = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL).dividedBy(2);
         suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
         leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
         transport.registerSyncHandler(ControlMessages.JOIN, this::addWorker);
@@ -80,11 +75,8 @@ public final class Membership {
         }
         sessionsById.put(session.getId(), session);
         LOGGER.info("Worker {} joined", connection);
-        Future<?> ticks = connection
-                .getEventLoop()
-                .scheduleWithFixedDelay(() -> checkSilence(session), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+        SilenceTimer.start(connection, tick, leaseTimeout, silence -> session.checkSilence(silence, suspicionTimeout));
         connection.addCloseListener(() -> {
-            ticks.cancel(false);
             sessionsById.remove(session.getId(), session);
             LOGGER.warn(connection.createCloseException().getMessage());
         });
@@ -96,16 +88,7 @@ public final class Membership {
         if (session == null || !session.getConnection().equals(connection)) {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "This connection has not joined the coordinator");
         }
-        session.recordHeartbeat(heartbeat.crowded());
+        session.setCrowded(heartbeat.crowded());
         return Empty.INSTANCE;
-    }
-
-    private void checkSilence(WorkerSession session) {
-        long silentNanos = session.addSilence(tickNanos);
-        if (silentNanos > leaseTimeout.toNanos()) {
-            session.getConnection().close("no heartbeat for " + leaseTimeout.toMillis() + " ms");
-        } else if (silentNanos > session.getSuspicionNanos(suspicionTimeout.toNanos())) {
-            session.markSuspect();
-        }
     }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** One worker process, for as long as its connection to this coordinator lasts. */
 public final class WorkerSession {
     private static final int DELAY_FACTOR = 3;
-    /** Applied at each heartbeat. */
+    /** Applied at each tick with a message. */
     private static final double DELAY_DECAY = 0.98;
 
     private final Connection connection;
@@ -50,7 +50,7 @@ public final class WorkerSession {
 
     /** Returns whether the worker should get work that another could do. */
     public boolean isHealthy() {
-        return !suspect && System.nanoTime() - avoidedUntilNanos >= 0 && connection.isOpen();
+        return !isLost() && System.nanoTime() - avoidedUntilNanos >= 0;
     }
 
     /** Keeps work away from a worker that answers this coordinator, but that another worker cannot reach. */
@@ -67,27 +67,25 @@ public final class WorkerSession {
         suspicionListeners.remove(listener);
     }
 
-    /** Returns the silence at which this worker is suspected, which grows while its heartbeats come late. */
-    long getSuspicionNanos(long minimumNanos) {
-        return Math.max(minimumNanos, DELAY_FACTOR * recentDelayNanos);
+    /** Returns whether the worker is dropped or suspected. */
+    public boolean isLost() {
+        return suspect || !connection.isOpen();
     }
 
-    void recordHeartbeat(boolean isCrowded) {
-        // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
-        recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));
+    void setCrowded(boolean isCrowded) {
         crowded = isCrowded;
-        silentNanos = 0;
-        suspect = false;
     }
 
-    /** Adds to the silence and returns it. It is called on the connection's thread, as is {@link #recordHeartbeat}. */
-    long addSilence(long nanos) {
-        silentNanos += nanos;
-        return silentNanos;
-    }
-
-    void markSuspect() {
-        suspect = true;
-        suspicionListeners.forEach(Runnable::run);
+    /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected. */
+    void checkSilence(Duration silence, Duration timeout) {
+        if (silence.isZero()) {
+            // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
+            recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));
+        }
+        silentNanos = silence.toNanos();
+        suspect = silentNanos > Math.max(timeout.toNanos(), DELAY_FACTOR * recentDelayNanos);
+        if (suspect) {
+            suspicionListeners.forEach(Runnable::run);
+        }
     }
 }

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,22 +35,18 @@ import org.jspecify.annotations.Nullable;
  * can reach another attempt.
  */
 final class Attempt {
+    /** The lease detects a dead worker sooner. This must stay below the time for which exchanges keep early frames. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
+
     private final String id;
     private final TaskLayout layout;
-    private final Duration callTimeout;
     private final LocalAttempt rootTask;
     private final CompletableFuture<Void> outcome = new CompletableFuture<>();
     private final List<Runnable> unwatchActions = new ArrayList<>();
 
-    Attempt(
-            String id,
-            TaskLayout layout,
-            Function<OperatorContext, FrameSink> resultSink,
-            TaskHost host,
-            Duration callTimeout) {
+    Attempt(String id, TaskLayout layout, Function<OperatorContext, FrameSink> resultSink, TaskHost host) {
         this.id = id;
         this.layout = layout;
-        this.callTimeout = callTimeout;
         rootTask = host.createAttempt(id, List.of(layout.root()), new RootBindings(resultSink));
     }
 
@@ -66,7 +63,7 @@ final class Attempt {
         layout.groupsByWorker().forEach((worker, groups) -> {
             watchWorker(worker, () -> onSuspicion.accept(worker));
             acceptances.add(worker.getConnection()
-                    .call(ControlMessages.START, new Start(id, groups, images, small), callTimeout)
+                    .call(ControlMessages.START, new Start(id, groups, images, small), CALL_TIMEOUT)
                     .thenAccept(_ -> {}));
         });
         // allOf would report a rejection only after the slowest worker has answered.
@@ -76,6 +73,10 @@ final class Attempt {
                 .thenRun(() -> outcome.complete(null))
                 .exceptionally(this::fail);
         return outcome;
+    }
+
+    Set<WorkerSession> getWorkers() {
+        return layout.groupsByWorker().keySet();
     }
 
     @Nullable
@@ -94,7 +95,7 @@ final class Attempt {
         CompletableFuture<Long> cpuNanos = CompletableFuture.completedFuture(0L);
         for (WorkerSession worker : layout.groupsByWorker().keySet()) {
             CompletableFuture<Usage> usage = worker.getConnection()
-                    .call(ControlMessages.RELEASE, new Release(id), callTimeout)
+                    .call(ControlMessages.RELEASE, new Release(id), CALL_TIMEOUT)
                     .exceptionally(_ -> new Usage(0));
             cpuNanos = cpuNanos.thenCombine(usage, (sum, next) -> sum + next.cpuNanos());
         }

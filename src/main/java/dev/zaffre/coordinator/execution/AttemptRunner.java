@@ -3,7 +3,6 @@ package dev.zaffre.coordinator.execution;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.scheduling.TaskLayout;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Failure;
@@ -35,15 +34,13 @@ final class AttemptRunner {
             BooleanSupplier canMove) {}
 
     private final TaskHost host;
-    private final Membership membership;
     private final Duration leaseTimeout;
     private final String idPrefix;
     private final AtomicLong attemptCount = new AtomicLong();
     private final Map<String, Attempt> attemptsById = new ConcurrentHashMap<>();
 
-    AttemptRunner(Transport transport, TaskHost host, Membership membership, Configuration configuration) {
+    AttemptRunner(Transport transport, TaskHost host, Configuration configuration) {
         this.host = host;
-        this.membership = membership;
         leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
         idPrefix = Long.toHexString(transport.getSelf().incarnation()) + "-";
         transport.registerHandler(ControlMessages.FAILURE, (_, failure, _) -> failAttempt(failure));
@@ -52,7 +49,7 @@ final class AttemptRunner {
     /** Runs one attempt on the calling virtual thread, and releases it. */
     void run(Request request, QueryScope scope) {
         String id = idPrefix + attemptCount.incrementAndGet();
-        Attempt attempt = new Attempt(id, request.layout(), request.resultSink(), host, leaseTimeout);
+        Attempt attempt = new Attempt(id, request.layout(), request.resultSink(), host);
         attemptsById.put(id, attempt);
         try {
             scope.await(attempt.start(
@@ -72,7 +69,7 @@ final class AttemptRunner {
     private void failAttempt(Failure failure) {
         Attempt attempt = attemptsById.get(failure.attemptId());
         if (attempt != null) {
-            membership.listWorkers().stream()
+            attempt.getWorkers().stream()
                     .filter(worker -> worker.getAddress().equals(failure.unreachablePeer()))
                     .forEach(worker -> worker.avoidFor(leaseTimeout));
             attempt.fail(new ZaffreException(failure.code(), failure.message()));

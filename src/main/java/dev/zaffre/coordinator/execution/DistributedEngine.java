@@ -42,7 +42,7 @@ public final class DistributedEngine implements QueryEngine {
                 images,
                 new TaskPlacer(membership, configuration),
                 configuration.get(SchedulingSettings.FAN_IN),
-                new AttemptRunner(transport, host, membership, configuration),
+                new AttemptRunner(transport, host, configuration),
                 new MemoryShortage());
         catalog = new ClusterCatalog(lookups, images);
         planner = new QueryPlanner(catalog, configuration);

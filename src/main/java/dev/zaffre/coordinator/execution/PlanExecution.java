@@ -76,14 +76,16 @@ final class PlanExecution implements FileLocations {
                     sampleRanges();
                     runAttempt(new LayoutRequest(plan, listRemainingSplits(target), samplesByFragment), target);
                     return;
-                } catch (SuspensionException _) {
-                    suspendUntilAwaited(target);
                 } catch (ZaffreException failure) {
                     // A worker may be lost between the last row and the release.
                     if (target.isComplete()) {
                         return;
                     }
-                    prepareRetry(failure, retries.getBackoff(failure, getTimeSince(startNanos)), target);
+                    if (failure instanceof SuspensionException) {
+                        suspendUntilAwaited(target);
+                    } else {
+                        prepareRetry(failure, retries.getBackoff(failure, getTimeSince(startNanos)), target);
+                    }
                 }
             }
         } finally {
@@ -107,6 +109,9 @@ final class PlanExecution implements FileLocations {
             // The lost worker may have held the only copy of an image.
             services.images().invalidate(imageLease.getDescriptors().values());
             releaseImages();
+        }
+        if (!wasRejected) {
+            queuedSinceNanos = System.nanoTime();
         }
         scope.countRetry();
         target.prepareRetry();
@@ -145,6 +150,7 @@ final class PlanExecution implements FileLocations {
     private void runAttempt(LayoutRequest request, ResultTarget target) {
         ImageLease images = acquireImages();
         TaskLayout layout = layOut(request);
+        retries.recordAttempt(layout.groupsByWorker().keySet());
         int splitCount = request.splitsByFragment().values().stream()
                 .mapToInt(List::size)
                 .sum();

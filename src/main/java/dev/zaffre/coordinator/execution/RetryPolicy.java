@@ -2,8 +2,11 @@ package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,9 @@ final class RetryPolicy {
     private static final int MAX_MOVE_COUNT = 2;
     private static final long MAX_BACKOFF_MILLIS = 250;
 
+    /** The loss of one of these is a new fault, which starts a new outage. */
+    private final Set<WorkerSession> usedWorkers = new HashSet<>();
+
     private long outageStartNanos;
     private int failureCount;
     private int rejectionCount;
@@ -34,6 +40,11 @@ final class RetryPolicy {
      */
     boolean allowsMove(Duration runTime) {
         return moveCount.get() < MAX_MOVE_COUNT || runTime.compareTo(HEALTHY_RUN_TIME) > 0;
+    }
+
+    void recordAttempt(Set<WorkerSession> workers) {
+        // A worker that is silent from the start is part of the current outage.
+        workers.stream().filter(worker -> !worker.isLost()).forEach(usedWorkers::add);
     }
 
     /** Returns the time to wait before the next attempt, or throws the error of the query. */
@@ -72,7 +83,9 @@ final class RetryPolicy {
         if (corruption != null && failure.getCode() == ErrorCode.DATA_UNAVAILABLE) {
             throw corruption;
         }
-        if (failureCount == 0 || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
+        if (usedWorkers.removeIf(WorkerSession::isLost)
+                || failureCount == 0
+                || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
             outageStartNanos = System.nanoTime();
             failureCount = 0;
         }
