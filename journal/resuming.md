@@ -27,3 +27,11 @@ One timeout cannot serve both needs: dashboards must move within about a second 
 on the paused worker should wait. So after 1 s of silence a query moves only if a layout without that worker exists and the
 retry is safe; after 10 s the worker is dropped. Silence is counted in ticks of the event loop that reads the heartbeats, so
 a coordinator that was itself paused suspects nobody.
+
+The first runs under overload corrected this three times:
+
+- A worker with a backlog of start messages sent its heartbeats late, and each false suspicion added load. Any message now
+  counts as a sign of life, the timeout grows to three times a worker's recent delays, and a query moves at most twice.
+- The retry limit treated a rolling restart as one long outage. The loss of another worker now starts a new one.
+- A coordinator that heard from no majority served the catalog on its own disk after 5 s. That could be an old table
+  version, so it now refuses queries until a majority has reported.
