@@ -16,7 +16,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cluster", description = "Manage a cluster of processes on this machine.")
+@Command(
+        name = "cluster",
+        description = "Manage a cluster of processes on this machine; add and drain the workers of any cluster.",
+        subcommands = {AddWorkerCommand.class, DrainCommand.class})
 final class ClusterCommand {
     static final class StateOption {
         @Option(

@@ -16,14 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs one node in the foreground until the process is signalled. */
+/** Runs one node in the foreground until the process is signalled or the node is drained. */
 @Command(showDefaultValues = true, sortOptions = false)
 abstract class NodeCommand implements Callable<Integer> {
     @Option(names = "--id", required = true, description = "The node's name, unique in the cluster.")
@@ -81,7 +80,8 @@ abstract class NodeCommand implements Callable<Integer> {
         Node node = startNode(options);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
         System.out.println(id + " listens on " + node.getHttpUrl() + " (HTTP) and " + node.getRpcAddress() + " (RPC)");
-        new CountDownLatch(1).await();
+        node.whenDrained().join();
+        System.out.println(id + " is drained and exits");
         return ExitCode.OK;
     }
 

@@ -48,8 +48,8 @@ public final class Coordinator implements Node {
 
         transport = new Transport(options, metrics);
         host = new TaskHost(options, transport, rootPool, threadCount, metrics);
-        membership = new Membership(transport, configuration, metrics);
         storage = new CoordinatorStorage(options, transport);
+        membership = new Membership(transport, configuration, metrics, storage::isDrained);
         lookups = new LookupCatalog(transport, configuration);
         DistributedEngine engine =
                 new DistributedEngine(transport, host, membership, storage, lookups, configuration, metrics);

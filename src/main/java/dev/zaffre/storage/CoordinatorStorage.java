@@ -5,7 +5,6 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
 import dev.zaffre.storage.TableAdministration.TableSummary;
 import dev.zaffre.storage.manifest.CatalogState;
@@ -57,7 +56,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     private final Duration restoreDelay;
     private final CatalogStore store;
     private final TablePins pins;
-    private final TableWriter writer;
+    private final CatalogPublisher publisher;
     private volatile boolean hasQuorum;
 
     @GuardedBy("this")
@@ -73,7 +72,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         StorageDirectory directory = new StorageDirectory(options.directory());
         store = new CatalogStore(directory);
         pins = new TablePins(store, this::requestReports);
-        writer = new TableWriter(transport.getAddress(), directory, store, pins, holdings, executor);
+        publisher = new CatalogPublisher(store, pins, holdings, executor);
         try {
             directory.deleteTemporaryFiles();
             directory.deleteLinks();
@@ -117,15 +116,18 @@ public final class CoordinatorStorage implements AutoCloseable {
     }
 
     /**
-     * Returns the sorted ids of the connected workers that report a copy of the file, without those whose copy is
-     * surplus and may be deleted. It takes no lock.
+     * Returns the ids of the connected workers that report a copy of the file. If all assigned workers do, it returns
+     * those, in the order of the manifest, because other copies are surplus and may be deleted. It takes no lock.
      */
     public List<String> getHolders(long fileId) {
         List<String> holders = holdings.getHolders(fileId);
         Manifest.Entry entry = pins.getCurrent().findEntry(fileId);
-        return entry != null && holders.size() > entry.workerIds().size() && holders.containsAll(entry.workerIds())
-                ? entry.workerIds().stream().sorted().toList()
-                : holders;
+        return entry != null && holders.containsAll(entry.workerIds()) ? entry.workerIds() : holders;
+    }
+
+    /** Returns whether new queries should avoid the worker, because it stops when the earlier ones have ended. */
+    public boolean isDrained(String workerId) {
+        return pins.getCurrent().getState().drainedWorkerIds().contains(workerId);
     }
 
     @Override
@@ -141,27 +143,42 @@ public final class CoordinatorStorage implements AutoCloseable {
             return CompletableFuture.supplyAsync(() -> Response.of(answerReport(connection, report)), executor);
         });
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
-        handlers.register(TableAdministration.CHANGE_TABLE, (_, change) -> changeTable(change));
+        TableWriter tables = new TableWriter(transport.getAddress(), directory, store, pins, publisher);
+        PlacementWriter placement = new PlacementWriter(store, pins, holdings, publisher);
+        handlers.register(TableAdministration.CHANGE_TABLE, (_, change) -> {
+            changeCatalog(state -> tables.applyChange(change, state));
+            return listTables();
+        });
+        handlers.register(
+                WorkerAdministration.ADD_WORKER,
+                (_, change) -> changeCatalog(state -> placement.addWorker(change.workerId(), state)));
+        handlers.register(
+                WorkerAdministration.DRAIN_WORKER,
+                (_, change) -> changeCatalog(state -> placement.drainWorker(change.workerId(), state)));
         handlers.register(TableAdministration.LIST_TABLES, (_, _) -> listTables());
     }
 
     private Instructions answerReport(Connection connection, Report report) {
         adoptCatalog(connection, report.generation());
-        boolean mayDelete = hasQuorum && !writer.isChanging();
+        boolean mayDelete = hasQuorum && !publisher.isChanging();
         TableSet tables = pins.getCurrent();
         ReplicaPlan plan = getPlan(tables);
         String workerId = connection.getPeer().nodeId();
-        // A query that started before a copy became surplus may still read it.
         Set<Long> unneededFileIds = Stream.concat(report.heldFileIds().stream(), report.damagedFileIds().stream())
-                .filter(id ->
-                        mayDelete && (!pins.isReferenced(id) || (plan.isSurplus(workerId, id) && !pins.hasPins())))
+                .filter(id -> mayDelete && (!pins.isReferenced(id) || isUnusedSurplus(plan, workerId, id)))
                 .collect(Collectors.toSet());
         return new Instructions(
                 tables.getState().generation(),
                 ready.isDone(),
                 isWriter,
+                pins.countPinsThatMayUse(workerId),
                 plan.listMissingFiles(workerId),
                 unneededFileIds);
+    }
+
+    /** A copy becomes surplus by a new holder or a new catalog, and a query that started earlier may still read it. */
+    private boolean isUnusedSurplus(ReplicaPlan plan, String workerId, long fileId) {
+        return plan.isSurplus(workerId, fileId) && !pins.hasSnapshotFromBefore(holdings.getLastAdditionNanos());
     }
 
     private void adoptCatalog(Connection worker, long generation) {
@@ -194,30 +211,31 @@ public final class CoordinatorStorage implements AutoCloseable {
         if (cachedPlan == null
                 || !cachedPlan.tables().equals(tables)
                 || now - cachedPlan.creationNanos() > PLAN_LIFETIME_NANOS) {
-            cachedPlan = new CachedPlan(new ReplicaPlan(tables.listManifests(), holdings, restoreDelay), tables, now);
+            Set<String> drainedIds = tables.getState().drainedWorkerIds();
+            cachedPlan = new CachedPlan(
+                    new ReplicaPlan(tables.listManifests(), drainedIds, holdings, restoreDelay), tables, now);
         }
         return cachedPlan.plan();
     }
 
-    private TableList changeTable(TableChange change) throws IOException {
+    private <T> T changeCatalog(CatalogPublisher.Change<T> change) throws IOException {
         if (!isWriter) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
-                    "Only " + writerId + " changes tables; see " + StorageSettings.WRITER.key());
+                    "Only " + writerId + " changes tables and workers; see " + StorageSettings.WRITER.key());
         }
         ready.join();
         if (!hasQuorum && store.getState().generation() > 0) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,
-                    "Tables cannot change until a majority of "
+                    "Tables and workers cannot change until a majority of "
                             + store.getState().workerIds() + " have connected");
         }
         try {
-            writer.applyChange(change);
+            return publisher.runChange(change);
         } finally {
             requestReports();
         }
-        return listTables();
     }
 
     private TableList listTables() {

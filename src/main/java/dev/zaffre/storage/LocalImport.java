@@ -201,15 +201,29 @@ public final class LocalImport {
                 manifestIds.put(table.name(), table.manifestId());
             }
         }
-        return new CatalogState(previous.generation() + 1, List.copyOf(workers.keySet()), manifestIds, imports);
+        return new CatalogState(
+                previous.generation() + 1, List.copyOf(workers.keySet()), Set.of(), manifestIds, imports);
     }
 
     private void publishCatalog(CatalogState catalog) {
         forEachInParallel(List.copyOf(catalog.manifestIds().values()), manifestId -> {
             byte[] bytes = findManifest(manifestId);
+            requireAssignedWorkers(MetadataCodec.decode(bytes, Manifest.class));
             forEachInParallel(nodes, node -> node.writeManifest(bytes));
         });
         forEachInParallel(nodes, node -> node.writeCatalog(catalog));
+    }
+
+    /** A table that a table command stored has no source here, so it needs the workers that it was assigned to. */
+    private void requireAssignedWorkers(Manifest manifest) {
+        for (Manifest.Entry entry : manifest.entries()) {
+            if (entry.workerIds().stream().noneMatch(workers::containsKey)) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_CONFIGURATION,
+                        "%s is only on %s, but the workers would be %s. Start with more --workers, then drain them."
+                                .formatted(entry.file().name(), entry.workerIds(), workers.keySet()));
+            }
+        }
     }
 
     private static <T> void forEachInParallel(List<T> items, IoAction<T> action) {

@@ -5,7 +5,9 @@ import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.replica.CatalogStore;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The current tables of a coordinator, and the earlier ones that queries still use. Thread-safe. */
@@ -19,6 +21,10 @@ final class TablePins {
 
     @GuardedBy("this")
     private final Map<TableSet, Integer> pinCounts = new HashMap<>();
+
+    /** The open snapshots, oldest first. */
+    @GuardedBy("this")
+    private final SequencedMap<TableSnapshot, Long> startNanosBySnapshot = new LinkedHashMap<>();
 
     /** {@code retirementListener} runs when the current tables change, and when earlier ones lose their last pin. */
     TablePins(CatalogStore store, Runnable retirementListener) {
@@ -42,8 +48,14 @@ final class TablePins {
         retirementListener.run();
     }
 
-    synchronized TableSet pinCurrent() {
+    /** Pins the current set for a new {@code snapshot}, which counts as open until {@link #removeSnapshot}. */
+    synchronized TableSet addSnapshot(TableSnapshot snapshot) {
+        startNanosBySnapshot.put(snapshot, System.nanoTime());
         return pin(current);
+    }
+
+    synchronized void removeSnapshot(TableSnapshot snapshot) {
+        startNanosBySnapshot.remove(snapshot);
     }
 
     /** Pins a set that has this version of a table, if one is pinned already. */
@@ -68,8 +80,19 @@ final class TablePins {
                 || pinCounts.keySet().stream().anyMatch(tables -> tables.findEntry(fileId) != null);
     }
 
-    synchronized boolean hasPins() {
-        return !pinCounts.isEmpty();
+    /** Returns whether an open snapshot pins an earlier set, or was taken by the {@link System#nanoTime} {@code nanos}. */
+    synchronized boolean hasSnapshotFromBefore(long nanos) {
+        Map.Entry<TableSnapshot, Long> oldest = startNanosBySnapshot.firstEntry();
+        return (oldest != null && oldest.getValue() - nanos <= 0)
+                || pinCounts.keySet().stream().anyMatch(tables -> !tables.equals(current));
+    }
+
+    /** Counts the pins of the sets in which the worker is not drained. */
+    synchronized int countPinsThatMayUse(String workerId) {
+        return pinCounts.entrySet().stream()
+                .filter(pin -> !pin.getKey().getState().drainedWorkerIds().contains(workerId))
+                .mapToInt(Map.Entry::getValue)
+                .sum();
     }
 
     private synchronized TableSet pin(TableSet tables) {

@@ -20,7 +20,7 @@ public final class TableSnapshot implements AutoCloseable {
 
     TableSnapshot(TablePins pins) {
         this.pins = pins;
-        pinnedSets.add(pins.pinCurrent());
+        pinnedSets.add(pins.addSnapshot(this));
     }
 
     /** Returns the stored tables. The list is the same object in every snapshot until a table changes. */
@@ -64,6 +64,7 @@ public final class TableSnapshot implements AutoCloseable {
     public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
+            pins.removeSnapshot(this);
             pinnedSets.forEach(pins::unpin);
         }
     }

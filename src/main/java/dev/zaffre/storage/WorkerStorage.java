@@ -16,6 +16,7 @@ import dev.zaffre.storage.replica.FileTransfer;
 import dev.zaffre.storage.replica.Reconciler;
 import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
+import dev.zaffre.storage.replica.StorageMessages.QueryCount;
 import dev.zaffre.storage.scan.ColumnCache;
 import dev.zaffre.storage.scan.DerivedColumn;
 import dev.zaffre.storage.scan.ScanFactory;
@@ -35,6 +36,7 @@ import java.util.concurrent.Executors;
 public final class WorkerStorage implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("storage-", 0).daemon().factory());
+    private final CompletableFuture<Empty> drained = new CompletableFuture<>();
     private final Reconciler reconciler;
     private final ColumnCache cache;
     private final ScanMetrics scanMetrics;
@@ -75,6 +77,11 @@ public final class WorkerStorage implements AutoCloseable {
         return reconciler.whenCaughtUp();
     }
 
+    /** Returns a future that completes when the worker is drained and no query may use it. */
+    public CompletableFuture<?> whenDrained() {
+        return drained.copy();
+    }
+
     /**
      * Returns the scan of {@code splits}. If a copy is missing or damaged, its tasks throw DATA_UNAVAILABLE or
      * DATA_CORRUPT after the coordinators have learned that this worker no longer holds the file.
@@ -109,7 +116,10 @@ public final class WorkerStorage implements AutoCloseable {
     private void registerHandlers(Transport transport, StorageDirectory directory) {
         FileTransfer.registerHandler(transport, directory, executor);
         transport.registerHandler(StorageMessages.RECONCILE, (_, _, _) -> reconciler.requestRound());
+        transport.registerHandler(StorageMessages.STOP, (_, _, _) -> drained.complete(Empty.INSTANCE));
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
+        handlers.register(
+                StorageMessages.COUNT_QUERIES, (writer, _) -> new QueryCount(reconciler.countQueries(writer)));
         handlers.register(StorageMessages.COPY_FILES, (_, request) -> {
             reconciler.beginChange();
             reconciler.copyFiles(request.copies());

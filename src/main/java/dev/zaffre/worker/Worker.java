@@ -18,6 +18,7 @@ import dev.zaffre.transport.HttpServer;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A node that holds data files and runs tasks for any coordinator. */
 public final class Worker implements Node {
@@ -68,6 +69,11 @@ public final class Worker implements Node {
     @Override
     public String getHttpUrl() {
         return httpServer.getUrl();
+    }
+
+    @Override
+    public CompletableFuture<?> whenDrained() {
+        return services.storage().whenDrained();
     }
 
     @Override

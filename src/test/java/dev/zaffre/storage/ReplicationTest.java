@@ -13,6 +13,7 @@ import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
+import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -24,6 +24,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.scan.ScanFactory;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.OperatorHarness;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;

@@ -18,6 +18,7 @@ import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ValueOrder;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.RandomRows;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -16,6 +16,7 @@ import dev.zaffre.storage.TableAdministration.TableList;
 import dev.zaffre.storage.scan.ScanFactory;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
+import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
@@ -134,9 +135,13 @@ final class StorageCluster implements AutoCloseable {
     }
 
     TableList changeTable(String coordinatorId, TableChange change) {
+        return call(coordinatorId, TableAdministration.CHANGE_TABLE, change);
+    }
+
+    <H, R> R call(String coordinatorId, RequestType<H, R> type, H request) {
         try (Transport client = TestNodes.startTransport("client")) {
             return client.connect(coordinators.get(coordinatorId).transport().getAddress())
-                    .call(TableAdministration.CHANGE_TABLE, change, Duration.ofSeconds(30))
+                    .call(type, request, Duration.ofSeconds(30))
                     .join();
         } catch (CompletionException e) {
             throw ZaffreException.from(e);

@@ -3,6 +3,7 @@ package dev.zaffre.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.ZaffreCommand;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -25,6 +25,21 @@ public record ClusterOptions(
         @Nullable CpuList simulatorCpus,
         String javaOptions) {
 
+    ClusterOptions withWorkerCount(int count) {
+        return new ClusterOptions(
+                dataDirectory,
+                coordinatorCount,
+                count,
+                replicaCount,
+                firstPort,
+                lookupTables,
+                lookupShardCount,
+                settings,
+                serverCpus,
+                simulatorCpus,
+                javaOptions);
+    }
+
     int countNodes(Role role) {
         return switch (role) {
             case COORDINATOR -> coordinatorCount;

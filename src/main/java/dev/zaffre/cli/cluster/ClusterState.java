@@ -64,6 +64,13 @@ public record ClusterState(List<NodeEntry> nodes, ClusterOptions options) {
                                 + nodes.stream().map(NodeEntry::id).collect(Collectors.joining(", "))));
     }
 
+    /** Returns the cluster with other nodes, and with options whose worker count is theirs. */
+    ClusterState withNodes(List<NodeEntry> newNodes) {
+        long workerCount =
+                newNodes.stream().filter(node -> node.role() == Role.WORKER).count();
+        return new ClusterState(newNodes, options.withWorkerCount((int) workerCount));
+    }
+
     ClusterState withNode(NodeEntry replacement) {
         return new ClusterState(
                 nodes.stream()

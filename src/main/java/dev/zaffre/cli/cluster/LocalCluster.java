@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts and stops the nodes of a cluster on this machine, with everything that it keeps in one state directory. */
@@ -77,6 +78,50 @@ public final class LocalCluster {
         }
     }
 
+    /** Starts one more worker, which has no files yet, and waits until it has joined. If it fails, it is removed. */
+    public NodeEntry startWorker() throws IOException, InterruptedException {
+        StartingNode startingNode = launchWorker();
+        try {
+            awaitServing(List.of(startingNode));
+            return startingNode.entry();
+        } catch (IOException e) {
+            removeNode(startingNode.entry().id());
+            throw e;
+        }
+    }
+
+    private synchronized StartingNode launchWorker() throws IOException {
+        try (FileChannel _ = lockState()) {
+            ClusterState previous = ClusterState.read(stateDirectory);
+            List<NodeEntry> nodes = new ArrayList<>(previous.nodes());
+            Set<Integer> reservedPorts =
+                    nodes.stream().flatMap(node -> node.listPorts().stream()).collect(Collectors.toSet());
+            List<Integer> ports = Ports.chooseAdditionalPorts(previous.options().firstPort(), reservedPorts, 2);
+            String id = chooseWorkerIds(previous.options().workerCount() + 1).getLast();
+            NodeEntry node = planNode(id, Role.WORKER, ports.getFirst(), ports.getLast());
+            nodes.add(node);
+            ClusterState cluster = previous.withNodes(nodes);
+            StartingNode startingNode = new NodeLauncher(cluster, 0).launchNode(node);
+            cluster.withNode(startingNode.entry()).write(stateDirectory);
+            return startingNode;
+        }
+    }
+
+    /** Ends the process of a node, if it has one, and removes it from {@code cluster.json}. Its directory stays. */
+    public synchronized void removeNode(String id) throws IOException, InterruptedException {
+        try (FileChannel _ = lockState()) {
+            ClusterState cluster = ClusterState.read(stateDirectory);
+            List<NodeEntry> removedNodes = cluster.nodes().stream()
+                    .filter(node -> node.id().equals(id))
+                    .toList();
+            NodeProcess.stopAll(removedNodes);
+            cluster.withNodes(cluster.nodes().stream()
+                            .filter(node -> !removedNodes.contains(node))
+                            .toList())
+                    .write(stateDirectory);
+        }
+    }
+
     public void stop() throws IOException, InterruptedException {
         NodeProcess.stopAll(ClusterState.read(stateDirectory).nodes());
     }
@@ -99,24 +144,42 @@ public final class LocalCluster {
     }
 
     /** The nodes' HTTP ports come first, in the order of the nodes, and then their RPC ports. */
-    private List<NodeEntry> planNodes(ClusterOptions options) {
+    private List<NodeEntry> planNodes(ClusterOptions options) throws IOException {
         int nodeCount = Stream.of(Role.values()).mapToInt(options::countNodes).sum();
         List<Integer> ports = Ports.choosePorts(options.firstPort(), 2 * nodeCount);
+        List<String> workerIds = chooseWorkerIds(options.workerCount());
         List<NodeEntry> nodes = new ArrayList<>();
         for (Role role : Role.values()) {
             for (int index = 0; index < options.countNodes(role); index++) {
-                String id = role.getName() + "-" + index;
-                nodes.add(new NodeEntry(
-                        id,
-                        role,
-                        0,
-                        URI.create("http://" + HOST + ":" + ports.get(nodes.size())),
-                        stateDirectory.resolve("nodes", id).toString(),
-                        HOST + ":" + ports.get(nodeCount + nodes.size()),
-                        stateDirectory.resolve("logs", id + ".log").toString()));
+                String id = role == Role.WORKER ? workerIds.get(index) : role.createId(index);
+                nodes.add(planNode(id, role, ports.get(nodes.size()), ports.get(nodeCount + nodes.size())));
             }
         }
         return nodes;
+    }
+
+    private NodeEntry planNode(String id, Role role, int httpPort, int rpcPort) {
+        return new NodeEntry(
+                id,
+                role,
+                0,
+                URI.create("http://" + HOST + ":" + httpPort),
+                stateDirectory.resolve("nodes", id).toString(),
+                HOST + ":" + rpcPort,
+                stateDirectory.resolve("logs", id + ".log").toString());
+    }
+
+    /** The workers in {@code cluster.json} come first, because they have the files, and then the lowest unused ids. */
+    private List<String> chooseWorkerIds(int count) throws IOException {
+        List<NodeEntry> workers = ClusterState.existsIn(stateDirectory)
+                ? ClusterState.read(stateDirectory).getNodes(Role.WORKER)
+                : List.of();
+        return Stream.concat(
+                        workers.stream().map(NodeEntry::id),
+                        IntStream.range(0, count).mapToObj(Role.WORKER::createId))
+                .distinct()
+                .limit(count)
+                .toList();
     }
 
     private static List<String> importTables(ClusterState cluster) throws IOException {

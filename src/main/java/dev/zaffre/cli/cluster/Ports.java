@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -21,13 +22,7 @@ final class Ports {
     /** Returns {@code count} consecutive ports from {@code firstPort}, or any free ports if that is 0. */
     static List<Integer> choosePorts(int firstPort, int count) {
         if (firstPort == 0) {
-            return ThreadLocalRandom.current()
-                    .ints(FIRST_RANDOM_PORT, FIRST_EPHEMERAL_PORT)
-                    .distinct()
-                    .filter(Ports::isFree)
-                    .limit(count)
-                    .boxed()
-                    .toList();
+            return chooseAdditionalPorts(0, Set.of(), count);
         }
         if (firstPort + count - 1 > LAST_PORT) {
             throw new ZaffreException(
@@ -37,6 +32,25 @@ final class Ports {
         List<Integer> ports =
                 IntStream.range(firstPort, firstPort + count).boxed().toList();
         ports.forEach(Ports::requireFree);
+        return ports;
+    }
+
+    /** Returns {@code count} free ports that are not among {@code reservedPorts}, which belong to nodes that may be down. */
+    static List<Integer> chooseAdditionalPorts(int firstPort, Set<Integer> reservedPorts, int count) {
+        IntStream candidates = firstPort == 0
+                ? ThreadLocalRandom.current()
+                        .ints(FIRST_RANDOM_PORT, FIRST_EPHEMERAL_PORT)
+                        .distinct()
+                : IntStream.rangeClosed(firstPort, LAST_PORT);
+        List<Integer> ports = candidates
+                .filter(port -> !reservedPorts.contains(port) && isFree(port))
+                .limit(count)
+                .boxed()
+                .toList();
+        if (ports.size() < count) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION, "Fewer than " + count + " free ports follow port " + firstPort);
+        }
         return ports;
     }
 

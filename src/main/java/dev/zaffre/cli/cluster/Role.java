@@ -14,4 +14,8 @@ public enum Role {
     public String getName() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
+
+    String createId(int index) {
+        return getName() + "-" + index;
+    }
 }

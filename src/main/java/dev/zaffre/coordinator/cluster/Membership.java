@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,11 +30,14 @@ public final class Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
 
     private final ConcurrentNavigableMap<String, WorkerSession> sessionsById = new ConcurrentSkipListMap<>();
+    private final Predicate<String> isDrained;
     private final Duration tick;
     private final Duration suspicionTimeout;
     private final Duration leaseTimeout;
 
-    public Membership(Transport transport, Configuration configuration, Metrics metrics) {
+    /** {@code isDrained} tells by its id whether a worker is to get no new work. */
+    public Membership(Transport transport, Configuration configuration, Metrics metrics, Predicate<String> isDrained) {
+        this.isDrained = isDrained;
         tick = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL).dividedBy(2);
         suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
         leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
@@ -63,9 +67,11 @@ public final class Membership {
     }
 
     private Empty addWorker(Connection connection, Join join) {
-        WorkerSession session = new WorkerSession(connection, join);
+        WorkerSession session = new WorkerSession(connection, join, isDrained);
         WorkerSession previous = sessionsById.get(session.getId());
-        if (previous != null && previous.isHealthy() && !previous.getAddress().equals(join.address())) {
+        if (previous != null
+                && previous.isResponsive()
+                && !previous.getAddress().equals(join.address())) {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION,
                     "The worker at " + previous.getAddress() + " already has the id " + session.getId());

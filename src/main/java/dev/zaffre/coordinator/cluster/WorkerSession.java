@@ -6,6 +6,7 @@ import dev.zaffre.transport.Connection;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** One worker process, for as long as its connection to this coordinator lasts. */
 public final class WorkerSession {
@@ -15,6 +16,7 @@ public final class WorkerSession {
 
     private final Connection connection;
     private final Join join;
+    private final Predicate<String> isDrained;
     private final Set<Runnable> suspicionListeners = ConcurrentHashMap.newKeySet();
     private long silentNanos;
     private long recentDelayNanos;
@@ -22,7 +24,8 @@ public final class WorkerSession {
     private volatile boolean suspect;
     private volatile boolean crowded;
 
-    WorkerSession(Connection connection, Join join) {
+    WorkerSession(Connection connection, Join join, Predicate<String> isDrained) {
+        this.isDrained = isDrained;
         this.connection = connection;
         this.join = join;
     }
@@ -50,6 +53,10 @@ public final class WorkerSession {
 
     /** Returns whether the worker should get work that another could do. */
     public boolean isHealthy() {
+        return isResponsive() && !isDrained.test(getId());
+    }
+
+    boolean isResponsive() {
         return !isLost() && System.nanoTime() - avoidedUntilNanos >= 0;
     }
 

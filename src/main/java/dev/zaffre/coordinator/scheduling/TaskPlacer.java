@@ -50,7 +50,7 @@ public final class TaskPlacer {
             List<WorkerSession> holders =
                     holdersByFile.computeIfAbsent(split.fileId(), fileId -> listHolders(fileId, locations));
             splitsByWorker
-                    .computeIfAbsent(holders.get(split.id() % holders.size()), _ -> new ArrayList<>())
+                    .computeIfAbsent(holders.get(split.indexInFile() % holders.size()), _ -> new ArrayList<>())
                     .add(split);
         }
         List<Slot> slots = new ArrayList<>();

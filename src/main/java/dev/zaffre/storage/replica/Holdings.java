@@ -30,6 +30,9 @@ public final class Holdings {
     @GuardedBy("this")
     private final Map<String, Long> removalNanosByWorkerId = new HashMap<>();
 
+    @GuardedBy("this")
+    private long lastAdditionNanos = startNanos;
+
     /** Returns the sorted ids of the workers that hold a file. */
     public List<String> getHolders(long fileId) {
         return holdersByFileId.getOrDefault(fileId, List.of());
@@ -47,6 +50,15 @@ public final class Holdings {
     /** Returns the workers in the order of their ids. */
     public synchronized List<Worker> listWorkers() {
         return List.copyOf(workers.values());
+    }
+
+    public synchronized @Nullable Worker findWorker(String workerId) {
+        return workers.get(workerId);
+    }
+
+    /** Returns when a file last got a holder, as {@link System#nanoTime}. */
+    public synchronized long getLastAdditionNanos() {
+        return lastAdditionNanos;
     }
 
     /** Replaces the worker's last report. Its holdings end when {@code connection} closes. */
@@ -85,6 +97,9 @@ public final class Holdings {
     private void updateHolders(String workerId, Set<Long> previousFileIds, Set<Long> fileIds) {
         previousFileIds.stream().filter(id -> !fileIds.contains(id)).forEach(id -> setHolder(id, workerId, false));
         fileIds.stream().filter(id -> !previousFileIds.contains(id)).forEach(id -> setHolder(id, workerId, true));
+        if (!previousFileIds.containsAll(fileIds)) {
+            lastAdditionNanos = System.nanoTime();
+        }
     }
 
     private void setHolder(long fileId, String workerId, boolean isHolder) {

@@ -108,6 +108,20 @@ public final class Reconciler {
         requestRound();
     }
 
+    /**
+     * Counts the queries that may use this worker, which the catalog of {@code writer} has drained. A coordinator that does
+     * not respond, or has not adopted that catalog, counts as one. Blocks.
+     */
+    public int countQueries(Connection writer) throws IOException {
+        catalog.pull(writer, Long.MAX_VALUE);
+        long generation = catalog.getState().generation();
+        int queryCount = 0;
+        for (Instructions response : reporter.reportToAll().values()) {
+            queryCount += response == null || response.generation() < generation ? 1 : response.queryCount();
+        }
+        return queryCount;
+    }
+
     private Report createReport() {
         return new Report(
                 transport.getAddress(),

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Which workers should hold each file of the current tables: those that the manifest assigns, and a substitute for each
@@ -21,9 +22,13 @@ public final class ReplicaPlan {
     private final Map<Long, List<String>> assignedWorkersByFileId = new HashMap<>();
     private final Map<String, List<Long>> fileIdsByWorkerId = new HashMap<>();
 
-    public ReplicaPlan(Collection<Manifest> manifests, Holdings holdings, Duration restoreDelay) {
+    public ReplicaPlan(
+            Collection<Manifest> manifests, Set<String> drainedWorkerIds, Holdings holdings, Duration restoreDelay) {
         this.holdings = holdings;
-        List<String> workerIds = holdings.listWorkers().stream().map(Worker::id).toList();
+        List<String> workerIds = holdings.listWorkers().stream()
+                .map(Worker::id)
+                .filter(id -> !drainedWorkerIds.contains(id))
+                .toList();
         for (Manifest manifest : manifests) {
             for (Manifest.Entry entry : manifest.entries()) {
                 long fileId = entry.file().id();

@@ -24,6 +24,11 @@ public final class StorageMessages {
     /** To a worker: store the sender's catalog durably, and report it to every coordinator. */
     public static final RequestType<Empty, Empty> PULL_CATALOG =
             new RequestType<>("storage.pull_catalog", Empty.class, Empty.class);
+    /** To a drained worker: store the sender's catalog, and count the queries of every coordinator that may use you. */
+    public static final RequestType<Empty, QueryCount> COUNT_QUERIES =
+            new RequestType<>("storage.count_queries", Empty.class, QueryCount.class);
+    /** To a drained worker: no query may use you, so exit. */
+    public static final MessageType<Empty> STOP = new MessageType<>("storage.stop", Empty.class);
 
     private StorageMessages() {}
 
@@ -38,14 +43,19 @@ public final class StorageMessages {
      * One coordinator's view, which applies only to a worker with the same {@code generation}.
      *
      * @param isReady whether the coordinator has finished recovering its catalog
+     * @param queryCount the unfinished queries that see a catalog in which the worker is not drained
      * @param unneededFileIds a worker deletes a file when the writer and every other connected coordinator list it
      */
     public record Instructions(
             long generation,
             boolean isReady,
             boolean isWriter,
+            int queryCount,
             List<FileCopy> missingFiles,
             Set<Long> unneededFileIds) {}
+
+    /** The response to {@link #COUNT_QUERIES}. */
+    public record QueryCount(int queryCount) {}
 
     /** A file, and the nodes that have it. */
     public record FileCopy(long fileId, List<NodeAddress> sources) {}

@@ -1,0 +1,73 @@
+package dev.zaffre.cli;
+
+import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.storage.StorageSettings;
+import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The coordinator that changes tables and their placement, in a local cluster or at an address. */
+final class WriterOption {
+    /** A change copies files, and a lost coordinator ends the call earlier, by its connection. */
+    static final Duration CHANGE_TIMEOUT = Duration.ofDays(1);
+
+    @Option(names = "--state-dir", paramLabel = "DIR", description = "A local cluster; replaces --coordinator.")
+    @Nullable
+    Path stateDirectory;
+
+    @Option(
+            names = "--coordinator",
+            paramLabel = "HOST:PORT",
+            description = "The RPC address of the coordinator that storage.writer names.")
+    @Nullable
+    NodeAddress coordinator;
+
+    @Mixin
+    SecretOption secret;
+
+    /** Makes one call on a new connection. */
+    <H, R> R call(RequestType<H, R> type, H request, Duration timeout) throws IOException {
+        NodeAddress address = findCoordinator();
+        NodeOptions options = new NodeOptions(
+                "command-line",
+                Path.of(""),
+                "127.0.0.1",
+                "127.0.0.1",
+                0,
+                0,
+                secret.readSecret(),
+                List.of(),
+                Configuration.DEFAULTS);
+        try (Transport transport = new Transport(options, new Metrics())) {
+            return transport.connect(address).call(type, request, timeout).join();
+        }
+    }
+
+    private NodeAddress findCoordinator() throws IOException {
+        if (coordinator != null && stateDirectory == null) {
+            return coordinator;
+        }
+        if (coordinator != null || stateDirectory == null) {
+            throw Arguments.createError("Specify either --state-dir or --coordinator");
+        }
+        ClusterState cluster = ClusterState.read(stateDirectory);
+        String writerId = new Configuration(cluster.options().settings()).get(StorageSettings.WRITER);
+        return cluster.getNodes(Role.COORDINATOR).stream()
+                .filter(node -> node.id().equals(writerId))
+                .map(node -> NodeAddress.parse(node.rpcAddress()))
+                .findFirst()
+                .orElseThrow(() -> Arguments.createError(
+                        StorageSettings.WRITER.key() + " is " + writerId + ", which is not a coordinator"));
+    }
+}

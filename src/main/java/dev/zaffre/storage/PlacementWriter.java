@@ -1,0 +1,207 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.CatalogPublisher.getIds;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.WorkerAdministration.DrainStatus;
+import dev.zaffre.storage.WorkerAdministration.WorkerShare;
+import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.CatalogState.Import;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.Rebalancer;
+import dev.zaffre.storage.replica.CatalogStore;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.Holdings.Worker;
+import dev.zaffre.storage.replica.StorageMessages;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * Adds and drains workers. Each is a change of the catalog that keeps the table versions and reassigns their files, so a
+ * query either started before it, and the earlier copies outlive that query, or sees all of it.
+ */
+final class PlacementWriter {
+    private final CatalogStore store;
+    private final TablePins pins;
+    private final Holdings holdings;
+    private final CatalogPublisher publisher;
+
+    PlacementWriter(CatalogStore store, TablePins pins, Holdings holdings, CatalogPublisher publisher) {
+        this.store = store;
+        this.pins = pins;
+        this.holdings = holdings;
+        this.publisher = publisher;
+    }
+
+    /** See {@link WorkerAdministration#ADD_WORKER}. A file without a live copy keeps its workers. */
+    WorkerShare addWorker(String workerId, CatalogState state) throws IOException {
+        if (holdings.findWorker(workerId) == null) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Worker %s is not connected. Connected workers: %s"
+                            .formatted(workerId, getIds(holdings.listWorkers())));
+        }
+        Set<String> drainedIds = new HashSet<>(state.drainedWorkerIds());
+        drainedIds.remove(workerId);
+        Rebalancer rebalancer = new Rebalancer();
+        reassignFiles(
+                state,
+                drainedIds,
+                entry -> holdings.getHolders(entry.file().id()).isEmpty()
+                        ? rebalancer.recordFile(entry.workerIds())
+                        : rebalancer.includeWorker(entry.workerIds(), workerId));
+        List<Manifest.Entry> entries = listAssignedFiles(workerId);
+        return new WorkerShare(
+                entries.size(),
+                entries.stream().mapToLong(entry -> entry.file().size()).sum());
+    }
+
+    /** See {@link WorkerAdministration#DRAIN_WORKER}. */
+    DrainStatus drainWorker(String workerId, CatalogState state) throws IOException {
+        requireKnownWorker(workerId, state);
+        evacuateWorker(workerId, state);
+        Worker worker = holdings.findWorker(workerId);
+        if (worker == null) {
+            return new DrainStatus(false, 0);
+        }
+        Connection connection = worker.connection();
+        try {
+            int queryCount = connection
+                    .call(StorageMessages.COUNT_QUERIES, Empty.INSTANCE, CatalogPublisher.PUBLICATION_TIMEOUT)
+                    .join()
+                    .queryCount();
+            if (queryCount == 0) {
+                connection.send(StorageMessages.STOP, Empty.INSTANCE);
+            }
+            return new DrainStatus(true, queryCount);
+        } catch (CompletionException e) {
+            if (connection.isOpen()) {
+                throw e;
+            }
+            return new DrainStatus(false, 0);
+        }
+    }
+
+    private void requireKnownWorker(String workerId, CatalogState state) {
+        if (holdings.findWorker(workerId) == null
+                && !state.workerIds().contains(workerId)
+                && !state.drainedWorkerIds().contains(workerId)
+                && listAssignedFiles(workerId).isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Unknown worker %s. Connected workers: %s".formatted(workerId, getIds(holdings.listWorkers())));
+        }
+    }
+
+    /** Gives each file that the worker is assigned, or holds as a substitute, all of its replicas on other workers. */
+    private void evacuateWorker(String workerId, CatalogState state) throws IOException {
+        Set<String> drainedIds = new HashSet<>(state.drainedWorkerIds());
+        drainedIds.add(workerId);
+        List<String> eligibleIds = getIds(publisher.listEligibleWorkers(drainedIds));
+        if (eligibleIds.isEmpty()) {
+            throw createRefusal(workerId, "no other worker is connected");
+        }
+        Rebalancer rebalancer = new Rebalancer();
+        reassignFiles(state, drainedIds, entry -> {
+            List<String> assignedIds = entry.workerIds();
+            List<String> holders = holdings.getHolders(entry.file().id());
+            if (!assignedIds.contains(workerId) && !holders.contains(workerId)) {
+                return rebalancer.recordFile(assignedIds);
+            }
+            if (holders.isEmpty()) {
+                throw createRefusal(
+                        workerId, "no live worker has a copy of " + entry.file().name());
+            }
+            if (assignedIds.size() > eligibleIds.size()) {
+                throw createRefusal(
+                        workerId,
+                        "%s needs %d replicas, but only %s would remain connected. Add a worker first"
+                                .formatted(entry.file().name(), assignedIds.size(), eligibleIds));
+            }
+            return rebalancer.replaceWorkers(assignedIds, eligibleIds);
+        });
+    }
+
+    /** Applies {@code selectWorkers} to the files in table order, copies those that move, and publishes any change. */
+    private void reassignFiles(
+            CatalogState state, Set<String> drainedIds, Function<Manifest.Entry, List<String>> selectWorkers)
+            throws IOException {
+        Map<String, Manifest> changedManifests = new HashMap<>();
+        List<Manifest.Entry> copies = new ArrayList<>();
+        pins.activateStoredCatalog();
+        for (Manifest manifest : pins.getCurrent().listManifests()) {
+            List<Manifest.Entry> entries = new ArrayList<>();
+            for (Manifest.Entry entry : manifest.entries()) {
+                List<String> workerIds = selectWorkers.apply(entry);
+                entries.add(entry.withWorkerIds(workerIds));
+                if (!workerIds.equals(entry.workerIds())) {
+                    copies.add(entry.withWorkerIds(listCopyTargets(entry, workerIds)));
+                    changedManifests.put(
+                            manifest.schema().name(),
+                            new Manifest(manifest.schema(), manifest.replicaCount(), entries));
+                }
+            }
+        }
+        if (changedManifests.isEmpty() && drainedIds.equals(state.drainedWorkerIds())) {
+            return;
+        }
+        copyFiles(copies, drainedIds);
+        publishManifests(state, changedManifests, drainedIds);
+    }
+
+    /** A newly assigned worker is a target even if it has a copy, because it may be about to delete that as surplus. */
+    private List<String> listCopyTargets(Manifest.Entry entry, List<String> workerIds) {
+        List<String> holders = holdings.getHolders(entry.file().id());
+        return workerIds.stream()
+                .filter(id ->
+                        !entry.workerIds().contains(id) || (!holders.contains(id) && holdings.findWorker(id) != null))
+                .toList();
+    }
+
+    private void copyFiles(List<Manifest.Entry> copies, Set<String> drainedIds) {
+        List<Worker> workers = publisher.listEligibleWorkers(drainedIds);
+        Set<String> connectedIds = Set.copyOf(getIds(workers));
+        if (!copies.stream().allMatch(copy -> connectedIds.containsAll(copy.workerIds()))) {
+            throw new ZaffreException(ErrorCode.WORKER_LOST, "A worker disconnected meanwhile; no file was moved");
+        }
+        publisher.copyFiles(copies, workers, holdings::listSources);
+    }
+
+    private void publishManifests(CatalogState state, Map<String, Manifest> manifests, Set<String> drainedIds)
+            throws IOException {
+        Map<String, String> manifestIds = new HashMap<>(state.manifestIds());
+        Map<String, Import> imports = new HashMap<>(state.imports());
+        for (Map.Entry<String, Manifest> table : manifests.entrySet()) {
+            String manifestId = store.writeManifest(table.getValue());
+            String previousId = manifestIds.put(table.getKey(), manifestId);
+            // To the next local import, a reassigned table is still the one that it imported.
+            imports.computeIfPresent(
+                    table.getKey(),
+                    (_, last) -> last.manifestId().equals(previousId)
+                            ? new Import(last.sourceFingerprint(), manifestId)
+                            : last);
+        }
+        publisher.publish(state, manifestIds, imports, drainedIds);
+    }
+
+    private List<Manifest.Entry> listAssignedFiles(String workerId) {
+        return pins.getCurrent().listManifests().stream()
+                .flatMap(manifest -> manifest.entries().stream())
+                .filter(entry -> entry.workerIds().contains(workerId))
+                .toList();
+    }
+
+    private static ZaffreException createRefusal(String workerId, String reason) {
+        return new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "Cannot drain " + workerId + ": " + reason);
+    }
+}
