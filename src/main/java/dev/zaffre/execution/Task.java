@@ -5,6 +5,7 @@ import dev.zaffre.memory.MemoryPool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One pipeline, run in time slices by a {@link TaskScheduler}. While it waits, it holds no thread. */
@@ -84,27 +85,30 @@ public final class Task {
         }
     }
 
-    /** Runs until about {@code deadlineNanos}, unless another queue entry has already run this task. */
-    void runSlice(long deadlineNanos) {
+    /**
+     * Runs while {@code mayContinue}, unless another queue entry has already run this task. Returns whether the caller must
+     * queue the task again.
+     */
+    boolean runSlice(BooleanSupplier mayContinue) {
         synchronized (this) {
             if (state != State.QUEUED) {
-                return;
+                return false;
             }
             state = State.RUNNING;
         }
         try {
-            CompletableFuture<?> blocker = cancelled ? null : advanceUntil(deadlineNanos);
-            if (cancelled || pipeline.isFinished()) {
-                end(null);
-            } else {
-                suspend(blocker);
+            CompletableFuture<?> blocker = cancelled ? null : advanceWhile(mayContinue);
+            if (!cancelled && !pipeline.isFinished()) {
+                return suspend(blocker);
             }
+            end(null);
         } catch (RuntimeException | Error e) {
             end(e);
         }
+        return false;
     }
 
-    private @Nullable CompletableFuture<?> advanceUntil(long deadlineNanos) {
+    private @Nullable CompletableFuture<?> advanceWhile(BooleanSupplier mayContinue) {
         if (!operatorsCreated) {
             operatorsCreated = true;
             factories.forEach(factory -> pipeline.addOperator(factory, fragment));
@@ -118,7 +122,7 @@ public final class Task {
             if (blocker != null && !blocker.isDone()) {
                 return pipeline.isBlockedBySink() ? handleBackpressure(blocker) : blocker;
             }
-        } while (!pipeline.isFinished() && System.nanoTime() < deadlineNanos);
+        } while (!pipeline.isFinished() && !cancelled && mayContinue.getAsBoolean());
         return null;
     }
 
@@ -134,17 +138,17 @@ public final class Task {
         return release == null ? blocker : CompletableFuture.anyOf(blocker, release);
     }
 
-    private void suspend(@Nullable CompletableFuture<?> blocker) {
-        boolean wasWoken;
+    /** Returns whether the task can go on at once. */
+    private boolean suspend(@Nullable CompletableFuture<?> blocker) {
         synchronized (this) {
-            wasWoken = state == State.RUNNING_WOKEN;
+            if (blocker == null || state == State.RUNNING_WOKEN) {
+                state = State.QUEUED;
+                return true;
+            }
             state = State.WAITING;
         }
-        if (blocker == null || wasWoken) {
-            wake();
-        } else {
-            var _ = blocker.whenComplete((_, _) -> wake());
-        }
+        var _ = blocker.whenComplete((_, _) -> wake());
+        return false;
     }
 
     private void end(@Nullable Throwable failure) {

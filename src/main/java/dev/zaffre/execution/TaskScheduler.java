@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,13 @@ import org.jspecify.annotations.Nullable;
  * ones leave the level. The last level, which nobody leaves, is round robin.
  */
 public final class TaskScheduler implements AutoCloseable {
-    private static final long SLICE_NANOS = 1_000_000;
+    private static final long SHORT_SLICE_NANOS = 1_000_000;
+    /** While no interactive task waits, a task keeps its core for longer, and its hash table stays in that core's cache. */
+    private static final long LONG_SLICE_NANOS = 10_000_000;
+
     private static final int[] LEVEL_WEIGHTS = {64, 24, 12, 8, 6};
 
-    private record Entry(Task task, CpuAccount account, Level level, long rank, long sequence) {}
+    private record Entry(Task task, CpuAccount account, Level level, long rank, long sequence, boolean interactive) {}
 
     private static final class Level {
         final PriorityQueue<Entry> queue =
@@ -37,6 +41,7 @@ public final class TaskScheduler implements AutoCloseable {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition workAvailable = lock.newCondition();
     private final List<Level> levels = new ArrayList<>();
+    private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
     private final List<Thread> threads = new ArrayList<>();
 
     @GuardedBy("lock")
@@ -74,50 +79,69 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     void enqueue(Task task, CpuAccount account) {
-        int levelIndex = account.getLevel();
-        long rank = levelIndex == CpuAccount.LEVEL_COUNT - 1 ? 0 : account.getStartNanos();
-        addEntry(task, account, levels.get(levelIndex), rank);
+        submit(task, account, false);
     }
 
     void enqueueUrgently(Task task, CpuAccount account) {
-        addEntry(task, account, levels.getFirst(), Long.MIN_VALUE);
+        submit(task, account, true);
     }
 
-    private void addEntry(Task task, CpuAccount account, Level level, long rank) {
+    private void submit(Task task, CpuAccount account, boolean urgent) {
         lock.lock();
         try {
-            // A level earns no credit while it is idle.
-            level.virtualNanos = Math.max(level.virtualNanos, virtualNanos);
-            level.queue.add(new Entry(task, account, level, rank, nextSequence++));
+            addEntry(task, account, urgent);
             workAvailable.signal();
         } finally {
             lock.unlock();
         }
     }
 
+    @GuardedBy("lock")
+    private void addEntry(Task task, CpuAccount account, boolean urgent) {
+        Level level = levels.get(urgent ? 0 : account.getLevel());
+        long rank = urgent ? Long.MIN_VALUE : level.equals(levels.getLast()) ? 0 : account.getStartNanos();
+        boolean interactive = urgent || account.isInteractive();
+        // A level earns no credit while it is idle.
+        level.virtualNanos = Math.max(level.virtualNanos, virtualNanos);
+        level.queue.add(new Entry(task, account, level, rank, nextSequence++, interactive));
+        queuedInteractiveCount.addAndGet(interactive ? 1 : 0);
+    }
+
     private void runTasks() {
-        Entry entry = takeEntry(null, 0);
+        Entry entry = takeEntry(null, 0, false);
         while (entry != null) {
             long startNanos = System.nanoTime();
-            entry.task().runSlice(startNanos + SLICE_NANOS);
+            boolean canGoOn = entry.task().runSlice(() -> System.nanoTime() - startNanos < getSliceNanos());
             long elapsedNanos = System.nanoTime() - startNanos;
             entry.account().add(elapsedNanos);
-            entry = takeEntry(entry.level(), elapsedNanos);
+            entry = takeEntry(entry, elapsedNanos, canGoOn);
         }
     }
 
-    /** Charges the previous slice to its level, and waits for the next task; absent once closed. */
-    private @Nullable Entry takeEntry(@Nullable Level previousLevel, long elapsedNanos) {
+    private long getSliceNanos() {
+        return queuedInteractiveCount.get() > 0 ? SHORT_SLICE_NANOS : LONG_SLICE_NANOS;
+    }
+
+    /**
+     * Charges the previous slice to its level, and waits for the next task; absent once closed. A task that can go on is
+     * queued without waking another thread, which would move it to a core with a cold cache.
+     */
+    private @Nullable Entry takeEntry(@Nullable Entry previous, long elapsedNanos, boolean previousCanGoOn) {
         lock.lock();
         try {
-            if (previousLevel != null) {
-                previousLevel.virtualNanos += elapsedNanos / previousLevel.weight;
+            if (previous != null) {
+                previous.level().virtualNanos += elapsedNanos / previous.level().weight;
+                if (previousCanGoOn) {
+                    addEntry(previous.task(), previous.account(), false);
+                }
             }
             while (true) {
                 Level next = findMostEntitledLevel();
                 if (next != null) {
                     virtualNanos = Math.max(virtualNanos, next.virtualNanos);
-                    return next.queue.remove();
+                    Entry entry = next.queue.remove();
+                    queuedInteractiveCount.addAndGet(entry.interactive() ? -1 : 0);
+                    return entry;
                 }
                 if (closed) {
                     return null;
