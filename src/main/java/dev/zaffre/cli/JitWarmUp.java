@@ -81,7 +81,7 @@ final class JitWarmUp {
         try (Node simulator =
                 new LookupSimulator(createOptions("simulator", List.of()), dataDirectory, lookupTables, 0, 1)) {
             settings.put("lookup.endpoints", simulator.getRpcAddress().toString());
-            try (Node coordinator = new Coordinator(createOptions("coordinator-0", List.of()));
+            try (Node coordinator = new Coordinator(createOptions("coordinator-0", List.of()), 0);
                     Node _ = new Worker(createOptions("worker-0", List.of(coordinator.getRpcAddress())));
                     ZaffreClient client = new ZaffreClient(List.of(URI.create(coordinator.getHttpUrl())))) {
                 for (int index = 0; System.nanoTime() - deadlineNanos < 0; index++) {

@@ -79,7 +79,10 @@ abstract class NodeCommand implements Callable<Integer> {
         Files.createDirectories(directory);
         Node node = startNode(options);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
-        System.out.println(id + " listens on " + node.getHttpUrl() + " (HTTP) and " + node.getRpcAddress() + " (RPC)");
+        String flight =
+                node instanceof Coordinator coordinator ? ", " + coordinator.getFlightUrl() + " (Flight SQL)" : "";
+        System.out.println(id + " listens on " + node.getHttpUrl() + " (HTTP)" + flight + " and " + node.getRpcAddress()
+                + " (RPC)");
         node.whenDrained().join();
         System.out.println(id + " is drained and exits");
         return ExitCode.OK;
@@ -103,10 +106,14 @@ abstract class NodeCommand implements Callable<Integer> {
 
     @Command(name = "coordinator", description = "Run a coordinator in the foreground.")
     static final class CoordinatorCommand extends NodeCommand {
+        @Option(names = "--flight-port", paramLabel = "P", description = "Arrow Flight SQL.")
+        int flightPort = 8490;
+
         @Override
         Node startNode(NodeOptions options) throws IOException, InterruptedException {
+            Arguments.requireRange("--flight-port", flightPort, 0, Arguments.LAST_PORT);
             warmUp(options);
-            return new Coordinator(options);
+            return new Coordinator(options, flightPort);
         }
     }
 

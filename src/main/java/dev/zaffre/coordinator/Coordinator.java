@@ -7,6 +7,7 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.execution.DistributedEngine;
+import dev.zaffre.coordinator.flight.FlightApi;
 import dev.zaffre.coordinator.http.QueryApi;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.dispatch.TaskHost;
@@ -31,12 +32,14 @@ public final class Coordinator implements Node {
     private final Spool spool;
     private final QueryRegistry registry;
     private final QueryApi api;
+    private final FlightApi flightApi;
     private final HttpServer httpServer;
     private final PlannerWarmUp warmUp = new PlannerWarmUp();
     private final int minimumWorkerCount;
     private final long startNanos = System.nanoTime();
 
-    public Coordinator(NodeOptions options) {
+    /** {@code flightPort} is the port of Arrow Flight SQL; 0 picks a free one. */
+    public Coordinator(NodeOptions options, int flightPort) {
         Configuration configuration = options.configuration();
         Metrics metrics = new Metrics();
         minimumWorkerCount = configuration.get(CoordinatorSettings.MINIMUM_WORKERS);
@@ -57,6 +60,7 @@ public final class Coordinator implements Node {
         registry = new QueryRegistry(warmUp.stopOnFirstQuery(engine), spool, configuration, metrics);
         api = new QueryApi(registry, configuration);
         transport.start();
+        flightApi = new FlightApi(options, flightPort, registry, engine);
         httpServer = new HttpServer(options, metrics, this::isReady, threadCount, api);
     }
 
@@ -70,12 +74,17 @@ public final class Coordinator implements Node {
         return httpServer.getUrl();
     }
 
+    public String getFlightUrl() {
+        return flightApi.getUrl();
+    }
+
     @Override
     public void close() {
         warmUp.stop();
         httpServer.close();
         api.close();
         registry.close();
+        flightApi.close();
         lookups.close();
         transport.close();
         host.close();

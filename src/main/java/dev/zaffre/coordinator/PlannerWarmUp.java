@@ -20,9 +20,9 @@ final class PlannerWarmUp {
     }
 
     QueryEngine stopOnFirstQuery(QueryEngine engine) {
-        return sql -> {
+        return statement -> {
             stop();
-            return engine.prepare(sql);
+            return engine.prepare(statement);
         };
     }
 

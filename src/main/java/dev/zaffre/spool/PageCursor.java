@@ -71,7 +71,7 @@ public final class PageCursor implements AutoCloseable {
 
     /** Returns a context in the spool's pool for output buffers, which may outlive the cursor. The caller closes it. */
     public MemoryContext createOutputMemory() {
-        return memory.getPool().createContext();
+        return result.createOutputMemory();
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.ResultState.Fetch;
 import dev.zaffre.spool.Segment.Block;
 import java.io.IOException;
@@ -113,6 +114,11 @@ public final class SpooledResult implements ResultWriter {
     /** Returns a cursor over {@code page}, which the caller closes. */
     public PageCursor openCursor(Page page) {
         return new PageCursor(this, types, page, spool.pool.createContext());
+    }
+
+    /** Returns a context in the spool's pool for output buffers, which may outlive the result. The caller closes it. */
+    public MemoryContext createOutputMemory() {
+        return spool.pool.createContext();
     }
 
     public List<Type> getTypes() {

@@ -15,6 +15,7 @@ import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.Optimizer;
 import dev.zaffre.sql.parser.Lexer;
+import dev.zaffre.sql.parser.Parameters;
 import dev.zaffre.sql.parser.QueryParser;
 import dev.zaffre.sql.parser.Token;
 import dev.zaffre.sql.physical.Fragmenter;
@@ -46,14 +47,31 @@ public final class QueryPlanner {
         this.cacheSize = configuration.get(SqlSettings.CACHE_SIZE);
     }
 
-    /** Returns the plan of one statement, or throws INVALID_SQL or UNSUPPORTED. Callers may share the returned object. */
     public QueryPlan plan(String sql) {
+        return plan(new SqlStatement(sql));
+    }
+
+    /** Returns the plan of one statement, or throws a ZaffreException. Callers may share the returned object. */
+    public QueryPlan plan(SqlStatement statement) {
         Generation generation = getGeneration();
-        QueryPlan cached = generation.cache().find(sql);
+        QueryPlan cached = generation.cache().find(statement);
         if (cached != null) {
             return cached;
         }
+        List<Token> tokens = Lexer.tokenize(statement.text());
+        return planStatement(tokens, Parameters.bindValues(tokens, statement.parameters()), generation, statement);
+    }
+
+    /** Checks a statement whose parameters have no values yet, by planning it with NULL for each. */
+    public StatementDescription describe(String sql) {
         List<Token> tokens = Lexer.tokenize(sql);
+        Parameters parameters = Parameters.bindNulls(tokens);
+        QueryPlan plan = parameters.isEmpty() ? plan(sql) : planStatement(tokens, parameters, getGeneration(), null);
+        return new StatementDescription(plan.columns(), parameters.listSuggestedTypes());
+    }
+
+    private QueryPlan planStatement(
+            List<Token> tokens, Parameters parameters, Generation generation, @Nullable SqlStatement cacheKey) {
         Token first = tokens.getFirst();
         if (first.kind() == Token.Kind.WORD && UNSUPPORTED_STATEMENTS.contains(first.text())) {
             throw unsupported(
@@ -66,9 +84,10 @@ public final class QueryPlanner {
             return MetadataStatements.describeTable(tokens, generation.tables());
         }
         if (first.is("explain")) {
-            return MetadataStatements.explain(planQuery(tokens.subList(1, tokens.size()), generation, null));
+            return MetadataStatements.explain(
+                    planQuery(tokens.subList(1, tokens.size()), parameters, generation, null));
         }
-        return planQuery(tokens, generation, sql);
+        return planQuery(tokens, parameters, generation, cacheKey);
     }
 
     /**
@@ -79,21 +98,23 @@ public final class QueryPlanner {
         WarmUpWorkload.generateQueries(round).forEach(WarmUpWorkload.PLANNER::plan);
     }
 
-    private QueryPlan planQuery(List<Token> tokens, Generation generation, @Nullable String cacheKey) {
+    private QueryPlan planQuery(
+            List<Token> tokens, Parameters parameters, Generation generation, @Nullable SqlStatement cacheKey) {
         try {
-            return runPhases(tokens, generation, cacheKey);
+            return runPhases(tokens, parameters, generation, cacheKey);
         } catch (StackOverflowError _) {
             // Each kind of nesting has its own limit, but a query can combine them.
             throw invalid("The query is nested too deeply");
         }
     }
 
-    private QueryPlan runPhases(List<Token> tokens, Generation generation, @Nullable String cacheKey) {
+    private QueryPlan runPhases(
+            List<Token> tokens, Parameters parameters, Generation generation, @Nullable SqlStatement cacheKey) {
         RecordingCatalog recorded = new RecordingCatalog(catalog, generation.tables());
         ColumnRegistry columns = new ColumnRegistry();
         UniqueKeys uniqueKeys = new UniqueKeys(recorded);
         Estimator estimator = new Estimator(recorded, columns, sharedImageRowLimit);
-        LogicalQuery query = RelationBinder.bind(generation.parser().parse(tokens), columns, uniqueKeys);
+        LogicalQuery query = RelationBinder.bind(generation.parser().parse(tokens, parameters), columns, uniqueKeys);
         Relation optimized = Optimizer.optimize(query.root(), columns, estimator, uniqueKeys);
         QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, sortStrategy)
                 .createPlan(optimized, query.outputs(), query.names());

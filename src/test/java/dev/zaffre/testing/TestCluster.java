@@ -63,7 +63,7 @@ public final class TestCluster implements AutoCloseable {
             cluster.nodes.put(SIMULATOR, simulator);
             cluster.settings.put("lookup.endpoints", simulator.getRpcAddress().toString());
         }
-        cluster.nodes.put(COORDINATOR, new Coordinator(cluster.createOptions(COORDINATOR, List.of())));
+        cluster.nodes.put(COORDINATOR, new Coordinator(cluster.createOptions(COORDINATOR, List.of()), 0));
         workerDirectories.keySet().forEach(cluster::createWorker);
         cluster.nodes.keySet().forEach(cluster::waitUntilHealthy);
         return cluster;
@@ -81,6 +81,10 @@ public final class TestCluster implements AutoCloseable {
 
     public String getUrl() {
         return nodes.get(COORDINATOR).getHttpUrl();
+    }
+
+    public String getFlightUrl() {
+        return ((Coordinator) nodes.get(COORDINATOR)).getFlightUrl();
     }
 
     public Path getDirectory(String nodeId) {

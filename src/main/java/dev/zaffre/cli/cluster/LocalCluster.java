@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the nodes of a cluster on this machine, with everything that it keeps in one state directory. */
 public final class LocalCluster {
@@ -98,7 +99,7 @@ public final class LocalCluster {
                     nodes.stream().flatMap(node -> node.listPorts().stream()).collect(Collectors.toSet());
             List<Integer> ports = Ports.chooseAdditionalPorts(previous.options().firstPort(), reservedPorts, 2);
             String id = chooseWorkerIds(previous.options().workerCount() + 1).getLast();
-            NodeEntry node = planNode(id, Role.WORKER, ports.getFirst(), ports.getLast());
+            NodeEntry node = planNode(id, Role.WORKER, ports.getFirst(), ports.getLast(), null);
             nodes.add(node);
             ClusterState cluster = previous.withNodes(nodes);
             StartingNode startingNode = new NodeLauncher(cluster, 0).launchNode(node);
@@ -143,27 +144,30 @@ public final class LocalCluster {
         }
     }
 
-    /** The nodes' HTTP ports come first, in the order of the nodes, and then their RPC ports. */
+    /** The nodes' HTTP ports come first, in the order of the nodes, then their RPC ports, then the Flight ports. */
     private List<NodeEntry> planNodes(ClusterOptions options) throws IOException {
         int nodeCount = Stream.of(Role.values()).mapToInt(options::countNodes).sum();
-        List<Integer> ports = Ports.choosePorts(options.firstPort(), 2 * nodeCount);
+        List<Integer> ports =
+                Ports.choosePorts(options.firstPort(), 2 * nodeCount + options.countNodes(Role.COORDINATOR));
         List<String> workerIds = chooseWorkerIds(options.workerCount());
         List<NodeEntry> nodes = new ArrayList<>();
         for (Role role : Role.values()) {
             for (int index = 0; index < options.countNodes(role); index++) {
                 String id = role == Role.WORKER ? workerIds.get(index) : role.createId(index);
-                nodes.add(planNode(id, role, ports.get(nodes.size()), ports.get(nodeCount + nodes.size())));
+                Integer flightPort = role == Role.COORDINATOR ? ports.get(2 * nodeCount + index) : null;
+                nodes.add(planNode(id, role, ports.get(nodes.size()), ports.get(nodeCount + nodes.size()), flightPort));
             }
         }
         return nodes;
     }
 
-    private NodeEntry planNode(String id, Role role, int httpPort, int rpcPort) {
+    private NodeEntry planNode(String id, Role role, int httpPort, int rpcPort, @Nullable Integer flightPort) {
         return new NodeEntry(
                 id,
                 role,
                 0,
                 URI.create("http://" + HOST + ":" + httpPort),
+                flightPort == null ? null : URI.create("grpc://" + HOST + ":" + flightPort),
                 stateDirectory.resolve("nodes", id).toString(),
                 HOST + ":" + rpcPort,
                 stateDirectory.resolve("logs", id + ".log").toString());

@@ -1,19 +1,36 @@
 package dev.zaffre.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.zaffre.common.NodeAddress;
 import java.net.URI;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A node in {@code cluster.json}. Its {@code pid} is that of its last process, or 0 before the first. */
+/**
+ * A node in {@code cluster.json}.
+ *
+ * @param pid that of its last process, or 0 before the first
+ * @param flightUrl present for a coordinator
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record NodeEntry(
-        String id, Role role, long pid, URI httpUrl, String directory, String rpcAddress, String logFile) {
+        String id,
+        Role role,
+        long pid,
+        URI httpUrl,
+        @Nullable URI flightUrl,
+        String directory,
+        String rpcAddress,
+        String logFile) {
 
     NodeEntry withPid(long newPid) {
-        return new NodeEntry(id, role, newPid, httpUrl, directory, rpcAddress, logFile);
+        return new NodeEntry(id, role, newPid, httpUrl, flightUrl, directory, rpcAddress, logFile);
     }
 
     List<Integer> listPorts() {
-        return List.of(httpUrl.getPort(), getRpcPort());
+        return flightUrl == null
+                ? List.of(httpUrl.getPort(), getRpcPort())
+                : List.of(httpUrl.getPort(), getRpcPort(), flightUrl.getPort());
     }
 
     int getRpcPort() {

@@ -7,6 +7,7 @@ import dev.zaffre.lookup.LookupSettings;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,6 +60,10 @@ record NodeLauncher(ClusterState cluster, int minimumWorkerCount) {
                 "--id=" + node.id(),
                 "--http-port=" + node.httpUrl().getPort(),
                 "--rpc-port=" + node.getRpcPort()));
+        URI flightUrl = node.flightUrl();
+        if (flightUrl != null) {
+            command.add("--flight-port=" + flightUrl.getPort());
+        }
         if (node.role() == Role.LOOKUP_SIMULATOR) {
             List<NodeEntry> simulators = cluster.getNodes(Role.LOOKUP_SIMULATOR);
             command.add("--data=" + cluster.options().dataDirectory());

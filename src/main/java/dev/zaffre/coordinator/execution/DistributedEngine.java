@@ -8,21 +8,26 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.query.PreparedQuery;
+import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryEngine;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.coordinator.scheduling.TaskPlacer;
 import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.QueryPlanner;
+import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.storage.CoordinatorStorage;
 import dev.zaffre.storage.TableSnapshot;
 import dev.zaffre.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Plans SQL and runs it on the workers. */
-public final class DistributedEngine implements QueryEngine {
+public final class DistributedEngine implements QueryEngine, QueryCatalog {
     private final ExecutionServices services;
     private final ClusterCatalog catalog;
     private final QueryPlanner planner;
@@ -49,15 +54,31 @@ public final class DistributedEngine implements QueryEngine {
     }
 
     @Override
-    public PreparedQuery prepare(String sql) {
+    public PreparedQuery prepare(SqlStatement statement) {
         long submittedNanos = System.nanoTime();
         TableSnapshot tables = services.storage().pinTables();
         try {
             return new DistributedQuery(
-                    catalog.planWith(tables, () -> planner.plan(sql)), tables, services, submittedNanos);
+                    catalog.planWith(tables, () -> planner.plan(statement)), tables, services, submittedNanos);
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;
+        }
+    }
+
+    @Override
+    public List<TableSchema> listTables() {
+        return readCatalog(catalog::listTables);
+    }
+
+    @Override
+    public StatementDescription describeStatement(String sql) {
+        return readCatalog(() -> planner.describe(sql));
+    }
+
+    private <T> T readCatalog(Supplier<T> reader) {
+        try (TableSnapshot tables = services.storage().pinTables()) {
+            return catalog.planWith(tables, reader);
         }
     }
 

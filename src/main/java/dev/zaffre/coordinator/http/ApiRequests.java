@@ -3,15 +3,18 @@ package dev.zaffre.coordinator.http;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.SqlStatement;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +29,7 @@ final class ApiRequests {
     private static final BigInteger MAX_LONG = BigInteger.valueOf(Long.MAX_VALUE);
 
     /** {@code limit} is that of the first page, if the response is to include it. */
-    record Submission(String sql, boolean retain, OptionalLong limit, Duration waitDuration) {}
+    record Submission(SqlStatement statement, boolean retain, OptionalLong limit, Duration waitDuration) {}
 
     record Fetch(long offset, long limit, long acknowledge, Duration waitDuration) {}
 
@@ -36,7 +39,8 @@ final class ApiRequests {
     static Submission parseSubmission(ByteBuf content, QueryStringDecoder uri) {
         String uriWait = readParameters(uri, List.of("wait")).getOrDefault("wait", DEFAULT_WAIT);
         JsonNode body = parseObject(content);
-        body.fieldNames().forEachRemaining(name -> checkName(name, List.of("sql", "limit", "wait", "retain")));
+        body.fieldNames()
+                .forEachRemaining(name -> checkName(name, List.of("sql", "parameters", "limit", "wait", "retain")));
         String sql = readProperty(body, "sql", JsonNode::isTextual, "a string");
         if (sql == null) {
             throw createError("The request body has no sql property");
@@ -45,7 +49,7 @@ final class ApiRequests {
         String limit = readProperty(body, "limit", JsonNode::isIntegralNumber, "an integer");
         String wait = readProperty(body, "wait", JsonNode::isValueNode, "a duration such as \"30s\"");
         return new Submission(
-                sql,
+                SqlStatement.create(sql, readValues(body.path("parameters"))),
                 Boolean.parseBoolean(retain),
                 limit == null ? OptionalLong.empty() : OptionalLong.of(parseCount("limit", limit, 1)),
                 parseWait(wait == null ? uriWait : wait));
@@ -63,7 +67,10 @@ final class ApiRequests {
     private static JsonNode parseObject(ByteBuf content) {
         try {
             JsonNode body = Json.TEXT
-                    .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .reader(
+                            DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+                            DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                    .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
                     .readTree(content.toString(StandardCharsets.UTF_8));
             if (!body.isObject()) {
                 throw createError("The request body must be a JSON object such as {\"sql\": \"SELECT 1\"}");
@@ -72,6 +79,26 @@ final class ApiRequests {
         } catch (JacksonException e) {
             throw createError("The request body is not valid JSON: " + e.getOriginalMessage());
         }
+    }
+
+    private static List<@Nullable Object> readValues(JsonNode parameters) {
+        if (!parameters.isArray() && !parameters.isMissingNode() && !parameters.isNull()) {
+            throw createError("parameters is " + parameters + ", expected an array");
+        }
+        List<@Nullable Object> values = new ArrayList<>();
+        for (JsonNode parameter : parameters) {
+            values.add(
+                    switch (parameter.getNodeType()) {
+                        case NULL -> null;
+                        case BOOLEAN -> parameter.booleanValue();
+                        case NUMBER -> parameter.numberValue();
+                        case STRING -> parameter.textValue();
+                        default ->
+                            throw createError("parameters[" + values.size() + "] is " + parameter
+                                    + ", expected a string, a number, true, false or null");
+                    });
+        }
+        return values;
     }
 
     private static @Nullable String readProperty(

@@ -98,7 +98,7 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
 
     private void submitQuery(Submission submission, HttpVersion version, Channel channel) {
         awaitResult(
-                registry.submitQuery(submission.sql(), submission.retain()),
+                registry.submitQuery(submission.statement(), submission.retain()),
                 channel,
                 query -> awaitFirstPage(query, submission, version, channel),
                 failure -> channel.writeAndFlush(HttpResponses.createError(failure)));

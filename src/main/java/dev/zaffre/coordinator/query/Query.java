@@ -6,11 +6,13 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.Page;
 import dev.zaffre.spool.PageCursor;
 import dev.zaffre.spool.PageRequest;
 import dev.zaffre.spool.ResultStatus;
 import dev.zaffre.spool.SpooledResult;
+import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.transport.HttpResponses.ErrorDetail;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +35,7 @@ public final class Query {
     private static final long NOT_ENDED = -1;
 
     /** What the client submitted, when it did, and when a planning thread took it. */
-    record Submission(String sql, boolean retainsRows, long submitNanos, long planningNanos) {}
+    record Submission(SqlStatement statement, boolean retainsRows, long submitNanos, long planningNanos) {}
 
     private final String id;
     private final String sqlSummary;
@@ -53,7 +55,7 @@ public final class Query {
 
     Query(String id, Submission submission, PreparedQuery execution, SpooledResult result) {
         this.id = id;
-        String line = submission.sql().strip().replaceAll("\\s+", " ");
+        String line = submission.statement().text().strip().replaceAll("\\s+", " ");
         this.sqlSummary = line.substring(0, Math.min(line.length(), MAX_LOGGED_SQL_LENGTH));
         this.retainsRows = submission.retainsRows();
         this.submitNanos = submission.submitNanos();
@@ -93,6 +95,23 @@ public final class Query {
             waitingFetchCount.decrementAndGet();
         });
         return page;
+    }
+
+    /** Returns the number of rows that have been spooled so far. */
+    public long getRowCount() {
+        return result.getStatus().rowCount();
+    }
+
+    /** Throws the cause if the query has failed, was cancelled or has expired. */
+    public void checkNotFailed() {
+        if (result.whenFailed().isDone()) {
+            throw result.whenFailed().resultNow();
+        }
+    }
+
+    /** Returns a context in the spool's pool for output buffers, which may outlive the query. The caller closes it. */
+    public MemoryContext createOutputMemory() {
+        return result.createOutputMemory();
     }
 
     public PageCursor openCursor(Page page) {

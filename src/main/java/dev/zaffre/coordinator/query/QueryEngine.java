@@ -1,7 +1,9 @@
 package dev.zaffre.coordinator.query;
 
+import dev.zaffre.sql.SqlStatement;
+
 /** Plans and executes queries on behalf of the {@code QueryRegistry}. */
 public interface QueryEngine {
-    /** Plans {@code sql}, or throws a ZaffreException. It is called on several planning threads at once. */
-    PreparedQuery prepare(String sql);
+    /** Plans {@code statement}, or throws a ZaffreException. It is called on several planning threads at once. */
+    PreparedQuery prepare(SqlStatement statement);
 }

@@ -10,6 +10,7 @@ import dev.zaffre.coordinator.query.Query.Submission;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
+import dev.zaffre.sql.SqlStatement;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /** Plans and admits queries, finds them by id, and ends them on request or by timeout. Thread-safe. */
 public final class QueryRegistry implements AutoCloseable {
@@ -79,18 +81,19 @@ public final class QueryRegistry implements AutoCloseable {
     }
 
     /** Plans, admits and starts a query on a planning thread. Cancelling the future abandons the query. */
-    public CompletableFuture<Query> submitQuery(String sql, boolean retainsRows) {
+    public CompletableFuture<Query> submitQuery(SqlStatement statement, boolean retainsRows) {
         long submitNanos = System.nanoTime();
         CompletableFuture<Query> future = new CompletableFuture<>();
-        try {
-            planningExecutor.execute(
-                    () -> processSubmission(new Submission(sql, retainsRows, submitNanos, System.nanoTime()), future));
-        } catch (RejectedExecutionException e) {
-            refuseSubmission(
-                    future,
-                    new ZaffreException(ErrorCode.BUSY, MAX_UNPLANNED_QUERY_COUNT + " queries wait to be planned", e));
-        }
+        schedulePlanning(
+                () -> processSubmission(new Submission(statement, retainsRows, submitNanos, System.nanoTime()), future),
+                future);
         return future;
+    }
+
+    /** Runs {@code planning}, which starts no query, on a planning thread. */
+    public <T> CompletableFuture<T> submitPlanning(Supplier<T> planning) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        return future.completeAsync(planning, task -> schedulePlanning(task, future));
     }
 
     /** Returns an open query and restarts its idle timeout, or throws CANCELLED, QUERY_EXPIRED or QUERY_NOT_FOUND. */
@@ -142,13 +145,23 @@ public final class QueryRegistry implements AutoCloseable {
         openQueries.values().forEach(query -> query.abortQuery(cause));
     }
 
+    private void schedulePlanning(Runnable task, CompletableFuture<?> future) {
+        try {
+            planningExecutor.execute(task);
+        } catch (RejectedExecutionException e) {
+            refuseSubmission(
+                    future,
+                    new ZaffreException(ErrorCode.BUSY, MAX_UNPLANNED_QUERY_COUNT + " queries wait to be planned", e));
+        }
+    }
+
     private void processSubmission(Submission submission, CompletableFuture<Query> future) {
         if (future.isCancelled()) {
             return;
         }
         Query query;
         try {
-            PreparedQuery execution = engine.prepare(submission.sql());
+            PreparedQuery execution = engine.prepare(submission.statement());
             query = new Query(UUID.randomUUID().toString(), submission, execution, admitResult(execution));
         } catch (RuntimeException | Error e) {
             refuseSubmission(future, ZaffreException.from(e));
@@ -180,7 +193,7 @@ public final class QueryRegistry implements AutoCloseable {
         }
     }
 
-    private void refuseSubmission(CompletableFuture<Query> future, ZaffreException cause) {
+    private void refuseSubmission(CompletableFuture<?> future, ZaffreException cause) {
         if (cause.getCode() == ErrorCode.BUSY) {
             refusedCount.increment();
         }

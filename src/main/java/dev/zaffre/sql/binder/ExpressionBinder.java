@@ -21,6 +21,8 @@ import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -68,6 +70,7 @@ final class ExpressionBinder {
     /** Binds {@code conjuncts}, which are operands of {@code condition}. */
     List<Expression> bindConjuncts(List<RexNode> conjuncts, RexNode condition) {
         List<Expression> values = bindAll(conjuncts);
+        suggestParameterTypes(conjuncts, _ -> Optional.of(Type.BOOLEAN));
         int lineNumber = findOperation(condition) instanceof Operation.Named named ? named.lineNumber() : 1;
         return context.locateErrors(lineNumber, () -> Scalars.toConjuncts(Operators.bind("and", values)));
     }
@@ -89,7 +92,10 @@ final class ExpressionBinder {
             case Operation.Placeholder placeholder -> context.source.readLiteral(placeholder.lineNumber());
             case Operation.Cast conversion -> {
                 Expression value = bind(call.getOperands().getFirst());
-                yield context.locateErrors(conversion.lineNumber(), () -> Casts.bind(value, conversion.target()));
+                Expression result =
+                        context.locateErrors(conversion.lineNumber(), () -> Casts.bind(value, conversion.target()));
+                suggestParameterTypes(call.getOperands(), _ -> Optional.of(result.type()));
+                yield result;
             }
             case Operation.Subquery subquery -> {
                 BoundRelation query = bindSubquery(call);
@@ -127,6 +133,7 @@ final class ExpressionBinder {
             return prepareFieldOfDifference(name, operands);
         }
         List<Expression> values = bindAll(operands);
+        suggestParameterTypes(operands, index -> ParameterTypes.deriveType(name, values, index));
         return () -> switch (name) {
             case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
             case Operation.OUTER_COLUMN -> values.getFirst();
@@ -135,6 +142,15 @@ final class ExpressionBinder {
             case "row" -> throw unsupported("Row values are supported only in comparisons and IN");
             default -> Operators.bind(name, values);
         };
+    }
+
+    private void suggestParameterTypes(List<RexNode> operands, IntFunction<Optional<Type>> typeOfOperand) {
+        for (int index = 0; index < operands.size(); index++) {
+            if (findOperation(operands.get(index)) instanceof Operation.Placeholder placeholder) {
+                int operandIndex = index;
+                context.source.suggestParameterType(placeholder.lineNumber(), () -> typeOfOperand.apply(operandIndex));
+            }
+        }
     }
 
     private static Expression compareRows(String name, List<List<Expression>> rows) {

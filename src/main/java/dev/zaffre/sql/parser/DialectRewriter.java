@@ -21,6 +21,9 @@ final class DialectRewriter {
     /** Calcite's parser needs quadratic time and linear stack for a chain of operators. */
     private static final long MAX_OPERATOR_CHAIN_LENGTH = 10_000;
 
+    /** No result has this many rows, and adding an offset does not overflow. */
+    private static final long MAX_ROW_COUNT = 1L << 62;
+
     private static final Set<String> OPERATORS =
             Set.of("and or not is in like ilike between + - * / % || :: = <> != < <= > >=".split(" "));
     private static final Set<String> LITERAL_TYPES =
@@ -41,6 +44,7 @@ final class DialectRewriter {
     }
 
     private final List<Token> tokens;
+    private final Parameters parameters;
     private final List<Line> lines = new ArrayList<>();
     private final List<Token> lineTokens = new ArrayList<>();
     /** Equal literals share the line number of the first, so that Calcite can match expressions with GROUP BY. */
@@ -50,16 +54,17 @@ final class DialectRewriter {
     private int index;
     private long parsingCost;
 
-    private DialectRewriter(List<Token> tokens) {
+    private DialectRewriter(List<Token> tokens, Parameters parameters) {
+        this.parameters = parameters;
         this.tokens = tokens;
     }
 
-    static RewrittenSql rewrite(List<Token> tokens) {
-        DialectRewriter rewriter = new DialectRewriter(tokens);
+    static RewrittenSql rewrite(List<Token> tokens, Parameters parameters) {
+        DialectRewriter rewriter = new DialectRewriter(tokens, parameters);
         while (rewriter.index < tokens.size()) {
             rewriter.rewriteToken(tokens.get(rewriter.index++));
         }
-        return new RewrittenSql(rewriter.lines, rewriter.lineTokens);
+        return new RewrittenSql(rewriter.lines, rewriter.lineTokens, parameters);
     }
 
     private void rewriteToken(Token token) {
@@ -69,6 +74,7 @@ final class DialectRewriter {
             case QUOTED_NAME -> emitName(token.text(), token);
             case STRING, BINARY_STRING -> emitPlaceholder(token);
             case NUMBER -> rewriteNumber(token);
+            case PARAMETER -> rewriteParameter(token);
             case SYMBOL -> rewriteSymbol(token);
             case END -> emit(";", token);
         }
@@ -99,6 +105,18 @@ final class DialectRewriter {
         }
     }
 
+    /** A parameter is never an ordinal. As a row count, NULL stands for an absent clause. */
+    private void rewriteParameter(Token parameter) {
+        Token previous = peek(-2);
+        if (previous.isAnyOf("limit", "offset") || (previous.isAnyOf("first", "next") && peek(-3).is("fetch"))) {
+            emit(
+                    String.valueOf(parameters.getRowCount(parameter, previous.is("offset") ? 0 : MAX_ROW_COUNT)),
+                    parameter);
+        } else {
+            emitPlaceholder(parameter);
+        }
+    }
+
     private static boolean isOperator(Token token) {
         return OPERATORS.contains(token.text()) && token.is(token.text());
     }
@@ -117,7 +135,7 @@ final class DialectRewriter {
             case "!=" -> emit("<>", token);
             case ",", ".", "+", "-", "*", "/", "%", "||", "=", "<>", "<", "<=", ">", ">=" -> emit(token.text(), token);
             case ";" -> throw token.position().createError(ErrorCode.INVALID_SQL, "Only one statement is allowed");
-            case "[", "~", "^", "&", "|", "?", "$" ->
+            case "[", "~", "^", "&", "|", "$" ->
                 throw token.position()
                         .createError(ErrorCode.UNSUPPORTED, "The symbol '" + token.text() + "' is not supported");
             default -> throw token.createSyntaxError();

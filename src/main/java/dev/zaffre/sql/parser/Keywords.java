@@ -35,10 +35,10 @@ final class Keywords {
             case "nulls" -> next.isAnyOf("first", "last");
             case "first", "last", "next" -> previous.isAnyOf("nulls", "fetch");
             case "row", "rows" ->
-                (previous.kind() == Token.Kind.NUMBER
+                ((previous.kind() == Token.Kind.NUMBER || previous.kind() == Token.Kind.PARAMETER)
                                 && (next.isAnyOf("only", "fetch", "limit", ")") || next.kind() == Token.Kind.END))
                         || (previous.isAnyOf("first", "next") && next.is("only"));
-            case "escape" -> next.kind() == Token.Kind.STRING;
+            case "escape" -> next.kind() == Token.Kind.STRING || next.kind() == Token.Kind.PARAMETER;
             case "unknown" -> previous.isAnyOf("is", "not");
             default -> RESERVED.contains(word.text());
         };

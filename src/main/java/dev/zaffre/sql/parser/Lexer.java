@@ -12,11 +12,14 @@ import java.util.regex.Pattern;
 public final class Lexer {
     private static final int MAX_SQL_LENGTH = 1 << 20;
     private static final int MAX_WORD_LENGTH = 255;
+    private static final int MAX_PARAMETER_COUNT = 65_535;
     private static final Pattern NUMBER = Pattern.compile("(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,4})?");
     private static final List<String> LONG_SYMBOLS = List.of("::", "<=", ">=", "<>", "!=", "||");
 
     private final String sql;
     private int offset;
+    private int questionMarkCount;
+    private boolean hasNumberedParameter;
 
     private Lexer(String sql) {
         this.sql = sql;
@@ -87,6 +90,9 @@ public final class Lexer {
         if (isDigit(first) || (first == '.' && isDigit(peek(1)))) {
             return readNumber(start);
         }
+        if (first == '?' || (first == '$' && isDigit(peek(1)))) {
+            return readParameter(start);
+        }
         if (isWordStart(first)) {
             while (isWordStart(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
                 offset++;
@@ -104,6 +110,21 @@ public final class Lexer {
             throw start.createError(ErrorCode.INVALID_SQL, "Invalid number '" + getWord(start) + peek(0) + "'");
         }
         return new Token(Token.Kind.NUMBER, getWord(start), start);
+    }
+
+    private Token readParameter(Position start) {
+        boolean isNumbered = sql.charAt(offset++) == '$';
+        hasNumberedParameter |= isNumbered;
+        String number = isNumbered ? readNumber(new Position(sql, offset)).text() : String.valueOf(++questionMarkCount);
+        if (hasNumberedParameter && questionMarkCount > 0) {
+            throw start.createError(ErrorCode.INVALID_SQL, "A query cannot have both ? and $n parameters");
+        }
+        if (!number.matches("[1-9]\\d{0,4}") || Integer.parseInt(number) > MAX_PARAMETER_COUNT) {
+            throw start.createError(
+                    ErrorCode.INVALID_SQL,
+                    "The parameter number is " + number + ", expected 1 to " + MAX_PARAMETER_COUNT);
+        }
+        return new Token(Token.Kind.PARAMETER, "$" + number, start);
     }
 
     private String getWord(Position start) {

@@ -76,8 +76,8 @@ public final class QueryParser {
     }
 
     /** Returns the query that {@code tokens} spell, or throws INVALID_SQL or UNSUPPORTED. */
-    public ParsedQuery parse(List<Token> tokens) {
-        RewrittenSql source = DialectRewriter.rewrite(tokens);
+    public ParsedQuery parse(List<Token> tokens, Parameters parameters) {
+        RewrittenSql source = DialectRewriter.rewrite(tokens, parameters);
         Tree tree = trees.find(source.lines());
         if (tree == null) {
             tree = convert(source);

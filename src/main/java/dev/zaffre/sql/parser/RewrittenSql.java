@@ -2,8 +2,11 @@ package dev.zaffre.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokens the original of each line
  */
-public record RewrittenSql(List<Line> lines, List<Token> tokens) {
+public record RewrittenSql(List<Line> lines, List<Token> tokens, Parameters parameters) {
     /** One line; {@code castTarget} is present on the subscript that stands for a cast. */
     public record Line(String text, @Nullable TypeName castTarget) {}
 
@@ -25,7 +28,16 @@ public record RewrittenSql(List<Line> lines, List<Token> tokens) {
 
     /** Returns the value of the placeholder at {@code lineNumber}. */
     public Literal readLiteral(int lineNumber) {
-        return Literals.read(getToken(lineNumber));
+        Token token = getToken(lineNumber);
+        return token.kind() == Token.Kind.PARAMETER ? parameters.getValue(token) : Literals.read(token);
+    }
+
+    /** Records the type of the context of the placeholder at {@code lineNumber}, if it is a parameter. */
+    public void suggestParameterType(int lineNumber, Supplier<Optional<Type>> contextType) {
+        Token token = getToken(lineNumber);
+        if (token.kind() == Token.Kind.PARAMETER) {
+            contextType.get().ifPresent(type -> parameters.suggestType(token, type));
+        }
     }
 
     static int getLineNumber(SqlNode node) {

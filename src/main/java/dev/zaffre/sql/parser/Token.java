@@ -13,6 +13,8 @@ public record Token(Kind kind, String text, Position position) {
         STRING,
         BINARY_STRING,
         NUMBER,
+        /** Its text is {@code $n}, also for the n-th {@code ?}. */
+        PARAMETER,
         SYMBOL,
         END
     }

@@ -97,7 +97,8 @@ final class ApiHarness implements AutoCloseable {
         }
         NodeOptions options = TestNodes.createOptions("coordinator", values);
         spool = new Spool(directory, options.configuration(), metrics);
-        registry = new QueryRegistry(this::prepareQuery, spool, options.configuration(), metrics);
+        registry =
+                new QueryRegistry(statement -> prepareQuery(statement.text()), spool, options.configuration(), metrics);
         api = new QueryApi(registry, options.configuration());
         server = new HttpServer(options, metrics, () -> true, 2, api);
     }

@@ -1,4 +1,4 @@
-package dev.zaffre.coordinator.http;
+package dev.zaffre.coordinator.arrow;
 
 import dev.zaffre.columnar.Packing;
 import dev.zaffre.memory.NativeMemory;

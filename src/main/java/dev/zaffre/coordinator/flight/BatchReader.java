@@ -1,0 +1,118 @@
+package dev.zaffre.coordinator.flight;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.query.Query;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.spool.Page;
+import dev.zaffre.spool.PageCursor;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a result from the spool, page by page, as batches of a client's size. One thread at a time uses it. */
+final class BatchReader implements AutoCloseable {
+    /** As for an HTTP page. Until its first page is delivered, a query can restart after any failure. */
+    private static final int DEFAULT_MIN_PAGE_ROW_COUNT = 1000;
+    /** The spool frees the rows of a page only when the next one is requested. */
+    private static final int MAX_PAGE_ROW_COUNT = 1 << 16;
+    /** A page's wait ends with its query, which has its own timeout. */
+    private static final Duration UNLIMITED_WAIT = Duration.ofNanos(Long.MAX_VALUE);
+
+    private static final Batch NO_ROWS = new Batch(0, List.of());
+
+    private final Query query;
+    private final OptionalInt batchRowCount;
+    private final long maxBatchBytes;
+    private final MemoryContext memory;
+    private final BatchBuilder combinedRows;
+
+    private Page page = new Page(0, 0, false, true);
+    private @Nullable PageCursor cursor;
+    private Batch unreadRows = NO_ROWS;
+
+    /** Without a {@code batchRowCount}, batches have the sizes that the spool decodes, which saves a copy. */
+    BatchReader(Query query, OptionalInt batchRowCount, long maxBatchBytes) {
+        this.query = query;
+        this.batchRowCount = batchRowCount;
+        this.maxBatchBytes = maxBatchBytes;
+        memory = query.createOutputMemory();
+        combinedRows =
+                new BatchBuilder(query.getColumns().stream().map(Column::type).toList(), memory);
+    }
+
+    /** Returns whether the open page has more rows. */
+    boolean hasNextBatch() {
+        return unreadRows.rowCount() > 0 || (cursor != null && cursor.hasNextBatch());
+    }
+
+    boolean isFinished() {
+        return page.endOfResults() && !hasNextBatch();
+    }
+
+    /** Requests as many whole batches as the spool has now, and at least one. */
+    CompletableFuture<Page> requestNextPage() {
+        closeCursor();
+        long offset = page.getNextOffset();
+        long unitRowCount = batchRowCount.orElse(DEFAULT_MIN_PAGE_ROW_COUNT);
+        // A page is complete once the row after it exists.
+        long availableRowCount = Math.min(query.getRowCount() - offset - 1, MAX_PAGE_ROW_COUNT);
+        long limit = Math.max(1, availableRowCount / unitRowCount) * unitRowCount;
+        return query.awaitPage(offset, limit, offset, UNLIMITED_WAIT);
+    }
+
+    void openPage(Page nextPage) {
+        page = nextPage;
+        cursor = query.openCursor(nextPage);
+    }
+
+    /** Returns the next batch of the open page, valid until the next call. */
+    Batch readBatch() {
+        int rowCount = batchRowCount.orElse(Integer.MAX_VALUE);
+        Batch batch = readRows(rowCount);
+        if (batchRowCount.isEmpty() || batch.rowCount() == rowCount || !hasNextBatch()) {
+            return batch;
+        }
+        combinedRows.reset();
+        combinedRows.append(batch);
+        while (combinedRows.getRowCount() < rowCount && hasNextBatch()) {
+            combinedRows.append(readRows(rowCount - combinedRows.getRowCount()));
+            if (combinedRows.getByteCount() > maxBatchBytes) {
+                throw new ZaffreException(
+                        ErrorCode.PAGE_TOO_LARGE,
+                        "A batch of %s=%d rows exceeds the limit of %s"
+                                .formatted(ResultSender.BATCH_ROWS_HEADER, rowCount, Units.formatSize(maxBatchBytes)));
+            }
+        }
+        return combinedRows.build(Batch.NO_SOURCE);
+    }
+
+    @Override
+    public void close() {
+        closeCursor();
+        memory.close();
+    }
+
+    private Batch readRows(int maxRowCount) {
+        Batch rows =
+                unreadRows.rowCount() > 0 ? unreadRows : requireNonNull(cursor).readBatch();
+        int rowCount = Math.min(maxRowCount, rows.rowCount());
+        unreadRows = rows.slice(rowCount, rows.rowCount() - rowCount);
+        return rows.slice(0, rowCount);
+    }
+
+    private void closeCursor() {
+        if (cursor != null) {
+            cursor.close();
+            cursor = null;
+        }
+    }
+}

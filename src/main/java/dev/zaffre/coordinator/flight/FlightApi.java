@@ -1,0 +1,73 @@
+package dev.zaffre.coordinator.flight;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.query.QueryCatalog;
+import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.transport.HttpServer;
+import java.io.IOException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.apache.arrow.flight.FlightServer;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+
+/** The Arrow Flight SQL server, which docs/flight-sql.md describes. Close it after the registry and before the spool. */
+public final class FlightApi implements AutoCloseable {
+    /** A stream pauses while this many of its bytes wait for the socket. */
+    private static final int MAX_UNSENT_BYTES = 2 << 20;
+
+    /** It warns, with a stack trace, of every cancelled stream. A logger keeps its level only while it is referenced. */
+    private static final Logger GRPC_STREAM_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+    /** Flight's unary calls block until they have their answer, so each runs on a virtual thread. */
+    private final ExecutorService callExecutor = Executors.newVirtualThreadPerTaskExecutor();
+
+    private final ResultSender sender;
+    private final FlightServer server;
+    private final String url;
+
+    /** Starts the server on {@code port}; 0 picks a free one. */
+    public FlightApi(NodeOptions options, int port, QueryRegistry registry, QueryCatalog catalog) {
+        GRPC_STREAM_LOGGER.setLevel(Level.SEVERE);
+        // It is never closed, because the sockets release their buffers asynchronously.
+        BufferAllocator allocator = new RootAllocator();
+        sender = new ResultSender(registry, allocator, options.configuration());
+        server = FlightServer.builder(
+                        allocator,
+                        Location.forGrpcInsecure(options.bindHost(), port),
+                        new StatementProducer(registry, catalog, sender, allocator))
+                .executor(callExecutor)
+                .maxInboundMessageSize(HttpServer.MAX_REQUEST_BYTE_COUNT)
+                .backpressureThreshold(MAX_UNSENT_BYTES)
+                .build();
+        try {
+            server.start();
+        } catch (IOException e) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "Cannot bind the flight port %s:%d: %s".formatted(options.bindHost(), port, e.getCause()),
+                    e);
+        }
+        url = "grpc://" + options.advertisedHost() + ":" + server.getPort();
+    }
+
+    public String getUrl() {
+        return url;
+    }
+
+    @Override
+    public void close() {
+        try {
+            server.close();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        callExecutor.close();
+        sender.close();
+    }
+}

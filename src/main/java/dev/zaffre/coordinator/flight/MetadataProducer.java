@@ -1,0 +1,162 @@
+package dev.zaffre.coordinator.flight;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.Message;
+import com.google.re2j.Pattern;
+import dev.zaffre.coordinator.arrow.ArrowSchemas;
+import dev.zaffre.coordinator.query.QueryCatalog;
+import dev.zaffre.plan.TableSchema;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.arrow.flight.FlightDescriptor;
+import org.apache.arrow.flight.FlightEndpoint;
+import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.flight.sql.BasicFlightSqlProducer;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetCrossReference;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetDbSchemas;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetExportedKeys;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetImportedKeys;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetPrimaryKeys;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetSqlInfo;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetTables;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetXdbcTypeInfo;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Answers Flight SQL's metadata commands. Tables belong to no catalog or schema, and have no foreign keys. */
+abstract class MetadataProducer extends BasicFlightSqlProducer {
+    private static final String TABLE_TYPE = "TABLE";
+
+    final QueryCatalog catalog;
+    final BufferAllocator allocator;
+
+    MetadataProducer(QueryCatalog catalog, BufferAllocator allocator) {
+        this.catalog = catalog;
+        this.allocator = allocator;
+    }
+
+    /** The only endpoint has no location, so the client reads it over the connection that it has. */
+    @Override
+    protected <T extends Message> List<FlightEndpoint> determineEndpoints(
+            T ticket, FlightDescriptor descriptor, Schema schema) {
+        return List.of(new FlightEndpoint(new Ticket(Any.pack(ticket).toByteArray())));
+    }
+
+    @Override
+    public void getStreamSqlInfo(CommandGetSqlInfo command, CallContext context, ServerStreamListener listener) {
+        List<Integer> ids = command.getInfoList();
+        sendRows(
+                Schemas.GET_SQL_INFO_SCHEMA,
+                ServerProperties.VALUES.entrySet().stream()
+                        .filter(entry ->
+                                ids.isEmpty() || ids.contains(entry.getKey().getNumber()))
+                        .map(entry -> Map.of("info_name", entry.getKey().getNumber(), "value", entry.getValue())),
+                listener);
+    }
+
+    @Override
+    public void getStreamTypeInfo(CommandGetXdbcTypeInfo command, CallContext context, ServerStreamListener listener) {
+        sendRows(
+                Schemas.GET_TYPE_INFO_SCHEMA,
+                TypeDescriptions.describeTypes()
+                        .filter(row -> !command.hasDataType()
+                                || Integer.valueOf(command.getDataType()).equals(row.get("data_type"))),
+                listener);
+    }
+
+    @Override
+    public void getStreamTableTypes(CallContext context, ServerStreamListener listener) {
+        sendRows(Schemas.GET_TABLE_TYPES_SCHEMA, Stream.of(Map.of("table_type", TABLE_TYPE)), listener);
+    }
+
+    @Override
+    public void getStreamTables(CommandGetTables command, CallContext context, ServerStreamListener listener) {
+        boolean includesTables = command.getCatalog().isEmpty()
+                && compileLikePattern(command.getDbSchemaFilterPattern()).matches("")
+                && (command.getTableTypesCount() == 0
+                        || command.getTableTypesList().contains(TABLE_TYPE));
+        Pattern names =
+                compileLikePattern(command.hasTableNameFilterPattern() ? command.getTableNameFilterPattern() : "%");
+        sendRows(
+                command.getIncludeSchema() ? Schemas.GET_TABLES_SCHEMA : Schemas.GET_TABLES_SCHEMA_NO_SCHEMA,
+                catalog.listTables().stream()
+                        .filter(table -> includesTables && names.matches(table.name()))
+                        .sorted(Comparator.comparing(TableSchema::name))
+                        .map(MetadataProducer::describeTable),
+                listener);
+    }
+
+    /** Only a lookup table declares a key. */
+    @Override
+    public void getStreamPrimaryKeys(
+            CommandGetPrimaryKeys command, CallContext context, ServerStreamListener listener) {
+        boolean includesTables =
+                command.getCatalog().isEmpty() && command.getDbSchema().isEmpty();
+        sendRows(
+                Schemas.GET_PRIMARY_KEYS_SCHEMA,
+                catalog.listTables().stream()
+                        .filter(table -> includesTables && table.name().equalsIgnoreCase(command.getTable()))
+                        .flatMap(table -> Stream.ofNullable(table.lookupKey())
+                                .map(key -> Map.of("table_name", table.name(), "column_name", key, "key_sequence", 1))),
+                listener);
+    }
+
+    @Override
+    public void getStreamCatalogs(CallContext context, ServerStreamListener listener) {
+        sendRows(Schemas.GET_CATALOGS_SCHEMA, Stream.empty(), listener);
+    }
+
+    @Override
+    public void getStreamSchemas(CommandGetDbSchemas command, CallContext context, ServerStreamListener listener) {
+        sendRows(Schemas.GET_SCHEMAS_SCHEMA, Stream.empty(), listener);
+    }
+
+    @Override
+    public void getStreamExportedKeys(
+            CommandGetExportedKeys command, CallContext context, ServerStreamListener listener) {
+        sendRows(Schemas.GET_EXPORTED_KEYS_SCHEMA, Stream.empty(), listener);
+    }
+
+    @Override
+    public void getStreamImportedKeys(
+            CommandGetImportedKeys command, CallContext context, ServerStreamListener listener) {
+        sendRows(Schemas.GET_IMPORTED_KEYS_SCHEMA, Stream.empty(), listener);
+    }
+
+    @Override
+    public void getStreamCrossReference(
+            CommandGetCrossReference command, CallContext context, ServerStreamListener listener) {
+        sendRows(Schemas.GET_CROSS_REFERENCE_SCHEMA, Stream.empty(), listener);
+    }
+
+    private void sendRows(Schema schema, Stream<Map<String, ?>> rows, ServerStreamListener listener) {
+        MetadataRows.sendRows(schema, rows.toList(), allocator, listener);
+    }
+
+    private static Map<String, ?> describeTable(TableSchema table) {
+        return Map.of(
+                "table_name", table.name(),
+                "table_type", TABLE_TYPE,
+                "table_schema", ArrowSchemas.serializeSchema(FlightSchemas.describeTable(table)));
+    }
+
+    /** Translates a LIKE pattern, in which a backslash escapes. It ignores case, as names do. */
+    private static Pattern compileLikePattern(String pattern) {
+        StringBuilder expression = new StringBuilder();
+        boolean isEscaped = false;
+        for (int codePoint : pattern.codePoints().toArray()) {
+            String quoted = Pattern.quote(Character.toString(codePoint));
+            expression.append(
+                    switch (isEscaped ? 0 : codePoint) {
+                        case '%' -> ".*";
+                        case '_' -> ".";
+                        case '\\' -> "";
+                        default -> quoted;
+                    });
+            isEscaped = !isEscaped && codePoint == '\\';
+        }
+        return Pattern.compile(expression.toString(), Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.zaffre.coordinator.flight;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.query.Query;
+import dev.zaffre.coordinator.query.QueryRegistry;
+import java.util.OptionalInt;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.arrow.flight.FlightConstants;
+import org.apache.arrow.flight.FlightProducer.CallContext;
+import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
+import org.apache.arrow.memory.BufferAllocator;
+
+/** Starts the streams of query results, and owns the threads that they share. */
+final class ResultSender implements AutoCloseable {
+    static final String BATCH_ROWS_HEADER = "zaffre-batch-rows";
+
+    /** Batches are outside the spool's limits, so one may take only this fraction of the node's memory. */
+    private static final int BATCH_MEMORY_DIVISOR = 64;
+    /** Encoding at most doubles the size, and a gRPC message has a 32-bit length. */
+    private static final long MAX_BATCH_BYTES = 512 << 20;
+    /** Threads also wait for the disk, so even one core has several. */
+    private static final int MIN_THREAD_COUNT = 2;
+
+    private final QueryRegistry registry;
+    private final BufferAllocator allocator;
+    private final long maxBatchBytes;
+    private final ExecutorService executor;
+
+    ResultSender(QueryRegistry registry, BufferAllocator allocator, Configuration configuration) {
+        this.registry = registry;
+        this.allocator = allocator;
+        maxBatchBytes = Math.min(configuration.get(NodeSettings.MEMORY) / BATCH_MEMORY_DIVISOR, MAX_BATCH_BYTES);
+        executor = Executors.newFixedThreadPool(
+                Math.max(MIN_THREAD_COUNT, configuration.get(NodeSettings.CPU_COUNT)),
+                Thread.ofPlatform().name("flight-stream-", 0).daemon().factory());
+    }
+
+    /** Returns the rows for each batch that the call asks for, or throws INVALID_REQUEST. */
+    static OptionalInt parseBatchRowCount(CallContext context) {
+        String text =
+                context.getMiddleware(FlightConstants.HEADER_KEY).headers().get(BATCH_ROWS_HEADER);
+        if (text == null) {
+            return OptionalInt.empty();
+        }
+        if (!text.matches("[1-9]\\d{0,8}")) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    BATCH_ROWS_HEADER + " is '" + text + "', expected an integer from 1 to 999999999");
+        }
+        return OptionalInt.of(Integer.parseInt(text));
+    }
+
+    /** Streams a query's result. The query is deleted when the stream ends, for whatever reason. */
+    void sendResult(String queryId, CallContext context, ServerStreamListener listener) {
+        Query query = registry.getQuery(queryId);
+        BatchReader reader = new BatchReader(query, parseBatchRowCount(context), maxBatchBytes);
+        BatchWriter writer = new BatchWriter(query.getColumns(), listener, allocator);
+        new ResultStream(query, reader, writer, listener, executor, () -> registry.deleteQuery(queryId)).start();
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+}

@@ -1,0 +1,184 @@
+package dev.zaffre.coordinator.flight;
+
+import static dev.zaffre.coordinator.flight.FlightErrors.convertFailures;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import dev.zaffre.coordinator.arrow.ArrowSchemas;
+import dev.zaffre.coordinator.query.Query;
+import dev.zaffre.coordinator.query.QueryCatalog;
+import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.sql.StatementDescription;
+import io.grpc.Context;
+import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.flight.Action;
+import org.apache.arrow.flight.CancelFlightInfoRequest;
+import org.apache.arrow.flight.CancelStatus;
+import org.apache.arrow.flight.FlightDescriptor;
+import org.apache.arrow.flight.FlightEndpoint;
+import org.apache.arrow.flight.FlightInfo;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.PutResult;
+import org.apache.arrow.flight.Result;
+import org.apache.arrow.flight.SchemaResult;
+import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.flight.sql.FlightSqlUtils;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionClosePreparedStatementRequest;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.DoPutPreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.TicketStatementQuery;
+import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Answers the Flight SQL calls that prepare, run and cancel statements. A ticket holds the id of a running query. */
+final class StatementProducer extends MetadataProducer {
+    private final QueryRegistry registry;
+    private final ResultSender sender;
+
+    StatementProducer(QueryRegistry registry, QueryCatalog catalog, ResultSender sender, BufferAllocator allocator) {
+        super(catalog, allocator);
+        this.registry = registry;
+        this.sender = sender;
+    }
+
+    @Override
+    public FlightInfo getFlightInfo(CallContext context, FlightDescriptor descriptor) {
+        return convertFailures(() -> super.getFlightInfo(context, descriptor));
+    }
+
+    @Override
+    public SchemaResult getSchema(CallContext context, FlightDescriptor descriptor) {
+        return convertFailures(() -> super.getSchema(context, descriptor));
+    }
+
+    @Override
+    public void getStream(CallContext context, Ticket ticket, ServerStreamListener listener) {
+        convertFailures(() -> super.getStream(context, ticket, listener));
+    }
+
+    @Override
+    public void doAction(CallContext context, Action action, StreamListener<Result> listener) {
+        convertFailures(() -> super.doAction(context, action, listener));
+    }
+
+    @Override
+    public FlightInfo getFlightInfoStatement(
+            CommandStatementQuery command, CallContext context, FlightDescriptor descriptor) {
+        return submitQuery(new SqlStatement(command.getQuery()), context, descriptor);
+    }
+
+    @Override
+    public FlightInfo getFlightInfoPreparedStatement(
+            CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
+        return submitQuery(StatementHandles.decodeHandle(command.getPreparedStatementHandle()), context, descriptor);
+    }
+
+    @Override
+    public SchemaResult getSchemaStatement(
+            CommandStatementQuery command, CallContext context, FlightDescriptor descriptor) {
+        return describeResult(command.getQuery());
+    }
+
+    @Override
+    public SchemaResult getSchemaPreparedStatement(
+            CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
+        return describeResult(StatementHandles.decodeHandle(command.getPreparedStatementHandle())
+                .text());
+    }
+
+    @Override
+    public void getStreamStatement(TicketStatementQuery ticket, CallContext context, ServerStreamListener listener) {
+        sender.sendResult(ticket.getStatementHandle().toStringUtf8(), context, listener);
+    }
+
+    @Override
+    public void createPreparedStatement(
+            ActionCreatePreparedStatementRequest request, CallContext context, StreamListener<Result> listener) {
+        StatementDescription description = describeStatement(request.getQuery());
+        ActionCreatePreparedStatementResult result = ActionCreatePreparedStatementResult.newBuilder()
+                .setPreparedStatementHandle(StatementHandles.encodeHandle(new SqlStatement(request.getQuery())))
+                .setDatasetSchema(serializeSchema(FlightSchemas.describeColumns(description.columns())))
+                .setParameterSchema(serializeSchema(FlightSchemas.describeParameters(description.parameterTypes())))
+                .build();
+        listener.onNext(new Result(Any.pack(result).toByteArray()));
+        listener.onCompleted();
+    }
+
+    @Override
+    public Runnable acceptPutPreparedStatementQuery(
+            CommandPreparedStatementQuery command,
+            CallContext context,
+            FlightStream stream,
+            StreamListener<PutResult> listener) {
+        return () -> convertFailures(() -> bindParameters(command.getPreparedStatementHandle(), stream, listener));
+    }
+
+    @Override
+    public void closePreparedStatement(
+            ActionClosePreparedStatementRequest request, CallContext context, StreamListener<Result> listener) {
+        listener.onCompleted();
+    }
+
+    @Override
+    public void cancelFlightInfo(
+            CancelFlightInfoRequest request, CallContext context, StreamListener<CancelStatus> listener) {
+        for (FlightEndpoint endpoint : request.getInfo().getEndpoints()) {
+            Any ticket = FlightSqlUtils.parseOrThrow(endpoint.getTicket().getBytes());
+            if (ticket.is(TicketStatementQuery.class)) {
+                registry.deleteQuery(FlightSqlUtils.unpackOrThrow(ticket, TicketStatementQuery.class)
+                        .getStatementHandle()
+                        .toStringUtf8());
+            }
+        }
+        listener.onNext(CancelStatus.CANCELLED);
+        listener.onCompleted();
+    }
+
+    private FlightInfo submitQuery(SqlStatement statement, CallContext context, FlightDescriptor descriptor) {
+        // An invalid header fails here, before it leaves a query that nobody reads.
+        ResultSender.parseBatchRowCount(context);
+        Query query = awaitResult(registry.submitQuery(statement, false));
+        TicketStatementQuery ticket = TicketStatementQuery.newBuilder()
+                .setStatementHandle(ByteString.copyFromUtf8(query.getId()))
+                .build();
+        return generateFlightInfo(ticket, descriptor, FlightSchemas.describeColumns(query.getColumns()));
+    }
+
+    private void bindParameters(ByteString handle, FlightStream stream, StreamListener<PutResult> listener) {
+        SqlStatement statement =
+                SqlStatement.create(StatementHandles.decodeHandle(handle).text(), ParameterReader.readValues(stream));
+        byte[] result = DoPutPreparedStatementResult.newBuilder()
+                .setPreparedStatementHandle(StatementHandles.encodeHandle(statement))
+                .build()
+                .toByteArray();
+        try (ArrowBuf metadata = allocator.buffer(result.length)) {
+            metadata.writeBytes(result);
+            listener.onNext(PutResult.metadata(metadata));
+        }
+        listener.onCompleted();
+    }
+
+    private SchemaResult describeResult(String sql) {
+        return new SchemaResult(
+                FlightSchemas.describeColumns(describeStatement(sql).columns()));
+    }
+
+    private StatementDescription describeStatement(String sql) {
+        return awaitResult(registry.submitPlanning(() -> catalog.describeStatement(sql)));
+    }
+
+    /** Waits for {@code future}, and cancels it if the client cancels the call first. */
+    private static <T> T awaitResult(CompletableFuture<T> future) {
+        Context.current().addListener(_ -> future.cancel(false), Runnable::run);
+        return future.join();
+    }
+
+    private static ByteString serializeSchema(Schema schema) {
+        return ByteString.copyFrom(ArrowSchemas.serializeSchema(schema));
+    }
+}

@@ -1,0 +1,200 @@
+package dev.zaffre.coordinator.flight;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.bench.data.DatasetGenerator;
+import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.data.Shard;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.Date;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Timestamp;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the stock Flight SQL JDBC driver, as a reporting tool does. */
+@Timeout(120)
+class JdbcDriverTest {
+    private static TestCluster cluster;
+    private static Connection connection;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
+            throws IOException, SQLException {
+        new DatasetGenerator(new DatasetSpec(5, 100_000, 1_000, 1_000), Shard.WHOLE).generate(dataDirectory, 2);
+        cluster =
+                TestCluster.start(dataDirectory, stateDirectory, 1, List.of("customer_profile:customer_id"), Map.of());
+        connection = DriverManager.getConnection(
+                cluster.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false");
+    }
+
+    @AfterAll
+    static void stopCluster() throws SQLException {
+        connection.close();
+        cluster.close();
+    }
+
+    @Test
+    void everyTypeIsBoundAndReturned() throws SQLException {
+        List<Object> values = List.of(
+                true,
+                (byte) -8,
+                (short) 300,
+                -70_000,
+                1L << 40,
+                1.5,
+                0.1,
+                new BigDecimal("-12.50"),
+                new BigDecimal("123456789012345678901234.5"),
+                "naïve",
+                new byte[] {0, -1},
+                Date.valueOf("2026-03-01"),
+                Timestamp.valueOf("2026-03-01 08:30:00.123"));
+        try (PreparedStatement statement = connection.prepareStatement("""
+                SELECT ?::boolean, ?::tinyint, ?::smallint, ?::int, ?::bigint, ?::real, ?::double, ?::decimal(4,2),
+                    ?::decimal(30,1), ?, ?::bytea, ?::date, ?::timestamp""")) {
+            for (int index = 0; index < values.size(); index++) {
+                statement.setObject(index + 1, values.get(index));
+            }
+            try (ResultSet rows = statement.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                for (int index = 0; index < values.size(); index++) {
+                    assertThat(rows.getObject(index + 1)).isEqualTo(values.get(index));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aPreparedStatementGivesTheRowsOfItsLiteralForm() throws SQLException {
+        String sql = """
+                SELECT sale_id, amount FROM sales
+                WHERE sale_date >= %s AND quantity IN (%s, 7) AND channel <> %s AND amount > %s ORDER BY 1 LIMIT %s""";
+        try (PreparedStatement statement = connection.prepareStatement(sql.replace("%s", "?"))) {
+            for (int quantity = 1; quantity <= 2; quantity++) {
+                statement.setDate(1, Date.valueOf("2026-01-01"));
+                statement.setInt(2, quantity);
+                statement.setString(3, "web");
+                statement.setBigDecimal(4, new BigDecimal("10.50"));
+                statement.setInt(5, 20);
+
+                assertThat(readRows(statement.executeQuery()))
+                        .hasSize(20)
+                        .isEqualTo(runQuery(sql.formatted("'2026-01-01'", quantity, "'web'", "10.5", 20)));
+            }
+        }
+    }
+
+    @Test
+    void aParameterSuppliesTheKeyOfALookupTable() throws SQLException {
+        try (PreparedStatement statement =
+                connection.prepareStatement("SELECT customer_id FROM customer_profile WHERE customer_id = ?")) {
+            String key = runQuery("SELECT min(customer_id) FROM sales JOIN customer_profile USING (customer_id)")
+                    .getFirst();
+            statement.setLong(1, Long.parseLong(key));
+            assertThat(readRows(statement.executeQuery())).containsExactly(key);
+            statement.setNull(1, Types.BIGINT);
+            assertThat(readRows(statement.executeQuery())).isEmpty();
+        }
+    }
+
+    @Test
+    void failuresKeepTheirCodeAndMessage() {
+        assertThatThrownBy(() -> runQuery("SELECT * FROM missing"))
+                .isInstanceOf(SQLException.class)
+                .hasMessageContaining("INVALID_SQL: At line 1, column 15: Table 'missing' not found");
+        assertThatThrownBy(() -> runQuery("SELECT 1 / (sale_id - (SELECT max(sale_id) FROM sales)) FROM sales"))
+                .hasMessageContaining("ARITHMETIC_ERROR");
+    }
+
+    @Test
+    void closingAResultSetDeletesItsQuery() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery("SELECT repeat(sale_id::text, 200) FROM sales")) {
+            assertThat(rows.next()).isTrue();
+            assertThat(cluster.sumMetric("zaffre_open_queries")).isEqualTo(1);
+        }
+
+        waitUntil("the query is deleted", () -> cluster.sumMetric("zaffre_open_queries") == 0);
+    }
+
+    @Test
+    void metadataListsTablesColumnsAndKeys() throws SQLException {
+        DatabaseMetaData metadata = connection.getMetaData();
+
+        assertThat(readColumns(metadata.getTables(null, null, "%", null), "TABLE_NAME"))
+                .containsExactly("customer_profile", "product", "sales", "store");
+        assertThat(readColumns(metadata.getTables("", "%", "S_%", new String[] {"TABLE"}), "TABLE_NAME"))
+                .containsExactly("sales", "store");
+        assertThat(readColumns(metadata.getTables(null, null, "%\\_%", null), "TABLE_NAME"))
+                .containsExactly("customer_profile");
+        assertThat(readRows(metadata.getTables(null, "other", "%", null))).isEmpty();
+        assertThat(readRows(metadata.getTables(null, null, "%", new String[] {"VIEW"})))
+                .isEmpty();
+        assertThat(readColumns(metadata.getColumns(null, null, "sales", "amount"), "TYPE_NAME", "DECIMAL_DIGITS"))
+                .containsExactly("DECIMAL 2");
+        assertThat(readColumns(metadata.getPrimaryKeys(null, null, "customer_profile"), "COLUMN_NAME"))
+                .containsExactly("customer_id");
+        assertThat(readRows(metadata.getImportedKeys(null, null, "sales"))).isEmpty();
+        assertThat(metadata.getDatabaseProductName()).isEqualTo("Zaffre");
+    }
+
+    @Test
+    void everyMetadataPropertyHasAValue() throws ReflectiveOperationException, SQLException {
+        for (Method method : DatabaseMetaData.class.getMethods()) {
+            if (method.getParameterCount() == 0 && method.invoke(connection.getMetaData()) instanceof ResultSet rows) {
+                readRows(rows);
+            }
+        }
+        assertThat(connection.getMetaData().supportsFullOuterJoins()).isTrue();
+        assertThat(connection.getMetaData().supportsTransactions()).isFalse();
+    }
+
+    private static List<String> runQuery(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return readRows(statement.executeQuery(sql));
+        }
+    }
+
+    private static List<String> readRows(ResultSet rows) throws SQLException {
+        String[] names = new String[rows.getMetaData().getColumnCount()];
+        for (int index = 0; index < names.length; index++) {
+            names[index] = rows.getMetaData().getColumnLabel(index + 1);
+        }
+        return readColumns(rows, names);
+    }
+
+    private static List<String> readColumns(ResultSet rows, String... names) throws SQLException {
+        List<String> lines = new ArrayList<>();
+        try (rows) {
+            while (rows.next()) {
+                StringJoiner line = new StringJoiner(" ");
+                for (String name : names) {
+                    line.add(rows.getString(name));
+                }
+                lines.add(line.toString());
+            }
+        }
+        return lines;
+    }
+}
