@@ -85,9 +85,11 @@ On ext4 with Linux 7.3, a file gets huge pages when it is written through a mapp
 | File, huge pages | 15.0 to 16.4 |
 
 Anonymous memory gains nothing, so sections are built, received and probed in one writable mapping. The price is that a
-change to the file shows in the mapping. Each acquisition, and the end of each operator, therefore compares the file's size
-and modification time; a chunk is verified again before it is sent, and a file whenever it is loaded. Damage that keeps the
-modification time of a loaded section goes unnoticed until one of those.
+change to the file shows in the mapping. The first version compared the file's size and modification time at each
+acquisition and at the end of each operator. That was too late: rows were streamed before the check, a `LIMIT` skipped it,
+and a truncation would have killed the process with SIGBUS. The file is now unlinked as soon as it is open, so nothing else
+can change it. Against a failing disk, a chunk is verified again before it is sent, and a file whenever it is loaded. A page
+that the kernel reclaims and reads back wrong while its section stays loaded goes unnoticed.
 
 ## Columns
 
@@ -129,5 +131,5 @@ while the coordinator still reaches the source, is not given another source.
 ## Cache limits
 
 A strict limit would verify and map an oversized image again for each query. A section is therefore kept for
-`broadcast.retention` after its last use. Bytes beyond the limit are page cache that the kernel can reclaim, and
-`zaffre_cache_bytes` does not count them.
+`broadcast.retention` after its last use. Bytes beyond the limit are page cache that the kernel can reclaim.
+`zaffre_cache_bytes` first counted mapped files up to the limit, which hid the excess; they now have their own metric.

@@ -6,8 +6,6 @@ import dev.zaffre.broadcast.image.Image;
 import dev.zaffre.broadcast.image.KeyIndex;
 import dev.zaffre.broadcast.join.ImageHandle;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +17,6 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** An image whose sections are references into the worker's cache. */
 final class CachedImage implements ImageHandle {
-    private final String imageId;
     private final List<SectionCache.Reference> references = new ArrayList<>();
     private final CompletableFuture<Image> image;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -31,7 +28,6 @@ final class CachedImage implements ImageHandle {
             Map<Integer, Type> typesByColumnIndex,
             MemoryPool queryPool,
             LongAdder loadCount) {
-        imageId = descriptor.getImageId();
         SectionDescriptor index = descriptor.index();
         references.add(cache.acquire(index.id(), index.source(), queryPool, (bytes, _) -> {
             loadCount.increment();
@@ -60,15 +56,6 @@ final class CachedImage implements ImageHandle {
     @Override
     public CompletableFuture<Image> getImage() {
         return image;
-    }
-
-    @Override
-    public void checkIntact() {
-        if (references.stream().anyMatch(SectionCache.Reference::isModified)) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_CORRUPT,
-                    "A cache file of broadcast image " + imageId + " changed while it was in use");
-        }
     }
 
     @Override

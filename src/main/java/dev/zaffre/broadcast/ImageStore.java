@@ -14,6 +14,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.memory.MemoryPool;
@@ -22,10 +23,6 @@ import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.PlanNode.BuildImage;
 import dev.zaffre.plan.PlanNode.UnmatchedRows;
 import dev.zaffre.transport.Transport;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -63,7 +60,7 @@ public final class ImageStore implements AutoCloseable {
      */
     public ImageStore(
             Transport transport, Path directory, Configuration configuration, Metrics nodeMetrics, long cacheLimit) {
-        prepareDirectory(directory);
+        ScratchDirectories.prepareDirectory(directory, "{section,staging}-*");
         metrics = BroadcastMetrics.register(nodeMetrics);
         maxSize = configuration.get(BroadcastSettings.MAX_SIZE);
         // Two threads at least, so that a small image need not wait for one large section.
@@ -80,7 +77,11 @@ public final class ImageStore implements AutoCloseable {
         nodeMetrics.registerGauge(
                 "zaffre_broadcast_mapped_bytes",
                 "Mapped files of shared images. Those in use may exceed worker.cache_limit; the kernel can reclaim their pages.",
-                sections::getLoadedBytes);
+                sections::getMappedBytes);
+        nodeMetrics.registerGauge(
+                "zaffre_broadcast_disk_bytes",
+                "Disk space of the unlinked files of all images.",
+                sections::getDiskBytes);
         selections = new SelectionCache(selectionLimit, backgroundExecutor);
         inlineImages = new InlineImages(metrics);
         builder = new ImageBuilder(sections, directory, transport.getAddress(), metrics, buildExecutor);
@@ -124,9 +125,9 @@ public final class ImageStore implements AutoCloseable {
         return context -> new BuildImageOperator(node, builder, maxSize, context);
     }
 
-    /** Returns the memory of shared images and of their filters' selections, which is at most the cache limit. */
-    public long getCachedBytes() {
-        return sections.getCachedBytes() + selections.getCachedBytes();
+    /** Returns the memory of the dictionaries and filter selections of shared images, without their mapped files. */
+    public long getAllocatedBytes() {
+        return sections.getAllocatedBytes() + selections.getAllocatedBytes();
     }
 
     @Override
@@ -150,16 +151,5 @@ public final class ImageStore implements AutoCloseable {
 
     private static ThreadFactory createThreadFactory(String namePrefix) {
         return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
-    }
-
-    private static void prepareDirectory(Path directory) {
-        try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(Files.createDirectories(directory), "{section,staging}-*")) {
-            for (Path file : files) {
-                Files.delete(file);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot prepare the broadcast directory " + directory, e);
-        }
     }
 }

@@ -40,11 +40,6 @@ final class InlineImages {
         }
 
         @Override
-        public void checkIntact() {
-            // The image is in private memory, which nothing else can change.
-        }
-
-        @Override
         public void close() {
             release(this);
         }

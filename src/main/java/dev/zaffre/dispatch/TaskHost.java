@@ -2,16 +2,13 @@ package dev.zaffre.dispatch;
 
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.exchange.ExchangeService;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.TaskScheduler;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.transport.Transport;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +35,7 @@ public final class TaskHost implements AutoCloseable {
     public TaskHost(NodeOptions options, Transport transport, MemoryPool pool, int threadCount, Metrics metrics) {
         this.pool = pool;
         batchSize = options.configuration().get(DispatchSettings.BATCH_SIZE);
-        spillDirectory = createEmptyDirectory(options.directory().resolve("spill"));
+        spillDirectory = ScratchDirectories.prepareDirectory(options.directory().resolve("spill"), "*");
         scheduler = new TaskScheduler(threadCount);
         exchanges = new ExchangeService(transport);
         ioExecutor = Executors.newFixedThreadPool(
@@ -84,18 +81,6 @@ public final class TaskHost implements AutoCloseable {
         attempts.forEach(LocalAttempt::checkBackpressure);
         if (System.nanoTime() - lastStartNanos > TimeUnit.SECONDS.toNanos(IDLE_SECONDS_BEFORE_TRIM)) {
             ioExecutor.execute(pool::trim);
-        }
-    }
-
-    /** Removes the files that an earlier process left. */
-    private static Path createEmptyDirectory(Path directory) {
-        try (DirectoryStream<Path> staleFiles = Files.newDirectoryStream(Files.createDirectories(directory))) {
-            for (Path staleFile : staleFiles) {
-                Files.delete(staleFile);
-            }
-            return directory;
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot prepare the spill directory " + directory, e);
         }
     }
 }

@@ -16,16 +16,18 @@ final class CacheRegistry implements AutoCloseable {
     private static final int MAX_CACHE_COUNT = 16;
 
     private final StoreClient client;
-    private final MemoryPool pool;
+    private final MemoryPool tablePool;
+    private final MemoryPool dictionaryPool;
     private final List<CachePartition> partitions;
 
     /** Ordered from the least recently acquired. Each cache has one reference from here. */
     @GuardedBy("this")
     private final SequencedMap<Projection, RowCache> caches = new LinkedHashMap<>();
 
-    CacheRegistry(StoreClient client, MemoryPool pool, long maxByteCount) {
+    CacheRegistry(StoreClient client, MemoryPool tablePool, MemoryPool dictionaryPool, long maxByteCount) {
         this.client = client;
-        this.pool = pool;
+        this.tablePool = tablePool;
+        this.dictionaryPool = dictionaryPool;
         this.partitions = Stream.generate(() -> new CachePartition(maxByteCount / PartitionedKeys.PARTITION_COUNT))
                 .limit(PartitionedKeys.PARTITION_COUNT)
                 .toList();
@@ -40,7 +42,7 @@ final class CacheRegistry implements AutoCloseable {
         }
         if (cache == null) {
             removeUnusedCaches();
-            cache = new RowCache(client, projection, partitions, pool);
+            cache = new RowCache(client, projection, partitions, tablePool, dictionaryPool);
         }
         cache.retain();
         caches.put(projection, cache);

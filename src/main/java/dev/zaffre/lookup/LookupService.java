@@ -33,6 +33,10 @@ public final class LookupService implements AutoCloseable {
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("zaffre-lookup-timer").daemon().factory());
 
+    private final MemoryPool cachePool;
+    /** Dictionaries have a fixed size, so they do not compete with the rows for {@link #cachePool}. */
+    private final MemoryPool dictionaryPool;
+
     private final StoreClient client;
     private final CacheRegistry registry;
     private final Map<String, Duration> maxStalenessByTable;
@@ -53,14 +57,18 @@ public final class LookupService implements AutoCloseable {
                 new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), configuration.get(LookupSettings.BUFFER_LIMIT));
         client = StoreClient.create(
                 source, timer, configuration, bufferPool.createContext(), LookupMetrics.register(metrics));
+        this.cachePool = cachePool;
+        dictionaryPool = new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit());
         long cacheBytes = (long) (cachePool.getLimit() * TABLE_SHARE);
         registry = cacheBytes >= MIN_CACHE_BYTES
-                ? new CacheRegistry(client, cachePool, cacheBytes)
-                : new CacheRegistry(client, bufferPool, MIN_CACHE_BYTES);
+                ? new CacheRegistry(client, cachePool, dictionaryPool, cacheBytes)
+                : new CacheRegistry(client, bufferPool, bufferPool, MIN_CACHE_BYTES);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);
         metrics.registerGauge(
-                "zaffre_lookup_buffer_bytes", "Keys in flight, responses and dictionaries.", bufferPool::getUsedBytes);
+                "zaffre_lookup_buffer_bytes",
+                "Keys in flight and responses; also the lookup cache if worker.cache_limit has no room for one.",
+                bufferPool::getUsedBytes);
         List<ShardQueue> shardQueues = client.shardQueues();
         metrics.registerGauge(
                 "zaffre_lookup_in_flight_requests",
@@ -93,6 +101,11 @@ public final class LookupService implements AutoCloseable {
                 lease.close();
             }
         };
+    }
+
+    /** Returns the memory of the cached rows and their dictionaries. */
+    public long getCachedBytes() {
+        return cachePool.getUsedBytes() + dictionaryPool.getUsedBytes();
     }
 
     /** Frees the caches, each when its last join has closed. */

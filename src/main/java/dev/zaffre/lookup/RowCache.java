@@ -44,12 +44,17 @@ final class RowCache {
     private int sampledRowCount;
 
     /** Creates a cache with one reference. */
-    RowCache(StoreClient client, Projection projection, List<CachePartition> partitions, MemoryPool tablePool) {
+    RowCache(
+            StoreClient client,
+            Projection projection,
+            List<CachePartition> partitions,
+            MemoryPool tablePool,
+            MemoryPool dictionaryPool) {
         this.client = client;
         this.projection = projection;
         this.partitions = partitions;
         this.tablePool = tablePool;
-        dictionaryMemory = client.bufferMemory().createChild();
+        dictionaryMemory = dictionaryPool.createContext();
         try {
             format = new RowFormat(projection.getColumnTypes(), dictionaryMemory);
         } catch (RuntimeException e) {

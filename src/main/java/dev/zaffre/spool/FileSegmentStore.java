@@ -1,13 +1,11 @@
 package dev.zaffre.spool;
 
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.memory.Buffer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,15 +18,7 @@ final class FileSegmentStore implements SegmentStore {
 
     /** Creates {@code directory}, and deletes the segments that an earlier process left in it. */
     FileSegmentStore(Path directory) {
-        this.directory = directory;
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(directory), "*" + SUFFIX)) {
-            for (Path file : files) {
-                Files.delete(file);
-            }
-        } catch (IOException e) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_CONFIGURATION, "Cannot prepare the spool directory " + directory + ": " + e, e);
-        }
+        this.directory = ScratchDirectories.prepareDirectory(directory, "*" + SUFFIX);
     }
 
     @Override

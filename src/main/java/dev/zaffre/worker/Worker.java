@@ -96,17 +96,14 @@ public final class Worker implements Node {
         ImageStore images =
                 new ImageStore(transport, options.directory().resolve("images"), configuration, metrics, (long)
                         (cacheLimit * IMAGE_CACHE_SHARE));
+        LookupService lookups = new LookupService(transport, configuration, metrics, lookupPool);
         metrics.registerGauge("zaffre_query_memory_bytes", "Memory held for queries.", queryPool::getUsedBytes);
         metrics.registerGauge(
                 "zaffre_cache_bytes",
-                "Memory of the column, image and lookup caches.",
-                () -> columnPool.getUsedBytes() + images.getCachedBytes() + lookupPool.getUsedBytes());
+                "Allocated memory of the column, image and lookup caches, without zaffre_broadcast_mapped_bytes.",
+                () -> columnPool.getUsedBytes() + images.getAllocatedBytes() + lookups.getCachedBytes());
         WorkerStorage storage = new WorkerStorage(options, transport, columnPool, metrics);
         boolean isJoinIndexOn = configuration.get(WorkerSettings.JOIN_INDEX) == CacheMode.ON;
-        return new DataServices(
-                storage,
-                images,
-                new LookupService(transport, configuration, metrics, lookupPool),
-                isJoinIndexOn ? storage.getCacheLimit() : 0);
+        return new DataServices(storage, images, lookups, isJoinIndexOn ? storage.getCacheLimit() : 0);
     }
 }

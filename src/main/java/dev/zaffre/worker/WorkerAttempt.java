@@ -1,6 +1,7 @@
 package dev.zaffre.worker;
 
 import dev.zaffre.broadcast.ImageDescriptor;
+import dev.zaffre.broadcast.cache.UnreachableSourceException;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
@@ -67,7 +68,8 @@ final class WorkerAttempt {
             }
         }
         var _ = tasks.start().exceptionally(failure -> {
-            reportFailure(ZaffreException.from(failure), null);
+            ZaffreException cause = ZaffreException.from(failure);
+            reportFailure(cause, cause instanceof UnreachableSourceException fetch ? fetch.getSource() : null);
             return null;
         });
         peers.forEach((address, peer) ->

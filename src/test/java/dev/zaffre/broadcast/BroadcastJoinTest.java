@@ -111,15 +111,15 @@ class BroadcastJoinTest {
         List<List<Object>> expected =
                 rows.stream().filter(row -> (Long) row.get(1) < bound).toList();
         runJoin(table, JoinType.INNER, null, List.of());
-        long imageSize = worker.store().getCachedBytes();
+        long imageSize = worker.store().getAllocatedBytes();
         runJoin(table, JoinType.INNER, filter, table.listKeys().subList(0, 100));
-        assertThat(worker.store().getCachedBytes())
+        assertThat(worker.store().getAllocatedBytes())
                 .as("a small probe side selects nothing")
                 .isEqualTo(imageSize);
 
         assertThat(runJoin(table, JoinType.INNER, filter, table.listKeys())).isEqualTo(expected);
         waitUntil("the selection is cached", () -> {
-            long selectionSize = worker.store().getCachedBytes() - imageSize;
+            long selectionSize = worker.store().getAllocatedBytes() - imageSize;
             return selectionSize > 0 && selectionSize < maxSelectionSize;
         });
         assertThat(runJoin(table, JoinType.INNER, filter, table.listKeys())).isEqualTo(expected);

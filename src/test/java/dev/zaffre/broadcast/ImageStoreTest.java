@@ -5,18 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.broadcast.StoreCluster.Worker;
+import dev.zaffre.broadcast.cache.UnreachableSourceException;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.JoinType;
-import dev.zaffre.testing.OperatorHarness;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -85,33 +80,71 @@ class ImageStoreTest {
     }
 
     @Test
-    void changedTruncatedOrDeletedCacheFilesAreFetchedAgain() throws IOException {
+    void cacheFilesHaveNoPathByWhichAnotherProcessCouldChangeThem() {
         startCluster(2, StoreCluster.UNLIMITED, Map.of());
+        ImageDescriptor descriptor = acquireTableImage();
+
+        cluster.workers.forEach(worker -> table.verifyJoin(worker, descriptor));
+
+        assertThat(cluster.workers).allSatisfy(worker -> {
+            assertThat(worker.listMappedFiles()).isNotEmpty();
+            assertThat(worker.getGauge("disk_bytes")).isPositive();
+            assertThat(worker.listFiles()).isEmpty();
+        });
+    }
+
+    @Test
+    void damagedCacheFileIsFetchedAgain() {
+        startCluster(2, 0, Map.of("broadcast.retention", "0"));
         ImageDescriptor descriptor = acquireTableImage();
         Worker worker =
                 cluster.listWorkersExcept(cluster.findSource(descriptor)).getFirst();
         table.verifyJoin(worker, descriptor);
         long copySize = worker.getMetric("received_bytes");
-        List<Path> files = worker.listFiles();
+        waitUntil("the image is unloaded", () -> worker.getGauge("mapped_bytes") == 0);
 
-        overwriteFile(files.get(0));
-        Files.write(files.get(1), new byte[1]);
-        Files.delete(files.get(2));
+        damageFiles(worker);
 
         table.verifyJoin(worker, descriptor);
         assertThat(worker.getMetric("received_bytes")).isEqualTo(2 * copySize);
     }
 
     @Test
-    void silentlyDamagedFileIsNeitherSentNorLoaded() throws IOException {
+    void failedFetchNamesASourceThatDoesNotAnswer() {
+        startCluster(2, StoreCluster.UNLIMITED, Map.of());
+        ImageDescriptor descriptor = acquireTableImage();
+        Worker source = cluster.findSource(descriptor);
+        cluster.killWorker(source);
+
+        assertThatThrownBy(
+                        () -> table.verifyJoin(cluster.listWorkersExcept(source).getFirst(), descriptor))
+                .extracting(ZaffreException::from)
+                .isInstanceOfSatisfying(
+                        UnreachableSourceException.class,
+                        failure -> assertThat(failure.getSource())
+                                .isEqualTo(source.identity().address()));
+    }
+
+    @Test
+    void imageInUseIsReportedInFullAboveTheCacheLimit() {
+        startCluster(1, 1024, Map.of("broadcast.retention", "0"));
+        ImageDescriptor descriptor = acquireTableImage();
+        Worker worker = cluster.workers.getFirst();
+
+        OperatorFactory join = worker.createJoinFactory(table.createJoin(JoinType.SEMI, null), descriptor);
+
+        assertThat(worker.getGauge("mapped_bytes"))
+                .isGreaterThan(1024)
+                .isEqualTo(descriptor.index().id().size());
+        join.close();
+    }
+
+    @Test
+    void damagedFileIsNeitherSentNorLoaded() {
         startCluster(3, 0, Map.of("broadcast.fan_out", "1", "broadcast.retention", "0"));
         ImageDescriptor descriptor = acquireTableImage();
         Worker builder = cluster.findSource(descriptor);
-        for (Path file : builder.listFiles()) {
-            FileTime modificationTime = Files.getLastModifiedTime(file);
-            overwriteFile(file);
-            Files.setLastModifiedTime(file, modificationTime);
-        }
+        damageFiles(builder);
 
         for (Worker worker : List.of(cluster.listWorkersExcept(builder).getFirst(), builder)) {
             assertFails(() -> table.verifyJoin(worker, descriptor), ErrorCode.WORKER_LOST, "no intact copy");
@@ -123,21 +156,6 @@ class ImageStoreTest {
     }
 
     @Test
-    void fileThatChangesDuringAJoinFailsIt() throws IOException {
-        startCluster(1, StoreCluster.UNLIMITED, Map.of());
-        Worker worker = cluster.workers.getFirst();
-        OperatorFactory join = worker.createJoinFactory(table.createJoin(JoinType.SEMI, null), acquireTableImage());
-        OperatorFactory source = OperatorHarness.createSource(table.types().subList(0, 1), table.listKeys());
-        worker.harness().run(source, join);
-        for (Path file : worker.listFiles()) {
-            Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-        }
-
-        assertFails(() -> worker.harness().run(source, join), ErrorCode.DATA_CORRUPT, "changed while it was in use");
-        join.close();
-    }
-
-    @Test
     void imageAboveTheCacheLimitIsUnloadedAndReloadedFromDisk() {
         startCluster(2, 1024, Map.of("broadcast.retention", "0"));
         ImageDescriptor descriptor = acquireTableImage();
@@ -145,9 +163,8 @@ class ImageStoreTest {
                 cluster.listWorkersExcept(cluster.findSource(descriptor)).getFirst();
         table.verifyJoin(worker, descriptor);
         long copySize = worker.getMetric("received_bytes");
-        assertThat(worker.store().getCachedBytes()).isLessThanOrEqualTo(1024);
 
-        waitUntil("the image is unloaded", () -> worker.store().getCachedBytes() == 0);
+        waitUntil("the image is unloaded", () -> worker.getGauge("mapped_bytes") == 0);
 
         table.verifyJoin(worker, descriptor);
         assertThat(worker.getMetric("loads")).isEqualTo(2);
@@ -163,11 +180,11 @@ class ImageStoreTest {
 
         waitUntil(
                 "the unreferenced key column is deleted",
-                () -> worker.listFiles().size() == 3);
+                () -> worker.listMappedFiles().size() == 3);
         table.verifyJoin(worker, descriptor);
         join.close();
 
-        waitUntil("every section is deleted", () -> worker.listFiles().isEmpty());
+        waitUntil("every section is deleted", () -> worker.listMappedFiles().isEmpty());
     }
 
     @Test
@@ -178,7 +195,8 @@ class ImageStoreTest {
         cluster.workers.forEach(worker -> table.verifyJoin(worker, descriptor));
         assertThat(cluster.findSource(descriptor).getQueryMemory())
                 .isGreaterThan(descriptor.index().id().size());
-        assertThat(cluster.workers).allMatch(worker -> worker.store().getCachedBytes() == 0);
+        assertThat(cluster.workers)
+                .allMatch(worker -> worker.store().getAllocatedBytes() == 0 && worker.getGauge("mapped_bytes") == 0);
 
         lease.close();
 
@@ -201,7 +219,7 @@ class ImageStoreTest {
         startCluster(1, StoreCluster.UNLIMITED, Map.of("broadcast.max_size", "64KB"));
 
         assertFails(this::acquireTableImage, ErrorCode.MEMORY_LIMIT_EXCEEDED, "broadcast.max_size (64.0KB)");
-        assertThat(isEverythingFreed()).isTrue();
+        waitUntil("the staged rows are freed", this::isEverythingFreed);
     }
 
     private void startCluster(int workerCount, long cacheLimit, Map<String, String> settings) {
@@ -214,9 +232,7 @@ class ImageStoreTest {
     }
 
     private boolean isEverythingFreed() {
-        return cluster.workers.stream()
-                .allMatch(worker ->
-                        worker.getQueryMemory() == 0 && worker.listFiles().isEmpty());
+        return cluster.workers.stream().allMatch(Worker::isEmpty);
     }
 
     private static void runConcurrently(Stream<Runnable> actions) {
@@ -225,10 +241,8 @@ class ImageStoreTest {
                 .forEach(CompletableFuture::join);
     }
 
-    private static void overwriteFile(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.write(ByteBuffer.wrap(new byte[] {-1, -2, -3, -4}), channel.size() / 2);
-        }
+    private static void damageFiles(Worker worker) {
+        worker.listMappedFiles().forEach(address -> NativeMemory.setLong(address, ~NativeMemory.getLong(address)));
     }
 
     private static void assertFails(ThrowingCallable action, ErrorCode code, String messagePart) {

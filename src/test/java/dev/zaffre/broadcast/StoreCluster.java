@@ -15,6 +15,7 @@ import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.PlanNode.BuildImage;
 import dev.zaffre.plan.PlanNode.Scan;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.testing.MappedFiles;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.TestNodes;
@@ -46,7 +47,11 @@ final class StoreCluster implements AutoCloseable {
             OperatorHarness harness,
             Path directory) {
         long getMetric(String name) {
-            String prefix = "zaffre_broadcast_" + name + "_total ";
+            return getGauge(name + "_total");
+        }
+
+        long getGauge(String name) {
+            String prefix = "zaffre_broadcast_" + name + " ";
             return new String(metrics.formatText(), UTF_8)
                     .lines()
                     .filter(line -> line.startsWith(prefix))
@@ -65,6 +70,14 @@ final class StoreCluster implements AutoCloseable {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
+        }
+
+        List<Long> listMappedFiles() {
+            return MappedFiles.listAddresses(directory);
+        }
+
+        boolean isEmpty() {
+            return listFiles().isEmpty() && listMappedFiles().isEmpty() && getQueryMemory() == 0;
         }
 
         OperatorFactory createJoinFactory(BroadcastJoin node, ImageDescriptor descriptor) {
@@ -174,8 +187,7 @@ final class StoreCluster implements AutoCloseable {
         }
         Polling.waitUntil(
                 "every file and all query memory is freed",
-                () -> workers.stream()
-                        .allMatch(worker -> worker.listFiles().isEmpty() && worker.getQueryMemory() == 0));
+                () -> workers.stream().allMatch(Worker::isEmpty));
         workers.forEach(worker -> worker.harness().close());
     }
 

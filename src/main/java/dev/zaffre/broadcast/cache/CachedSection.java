@@ -38,9 +38,9 @@ final class CachedSection {
         return referenceCount == 0 && nowNanos - retainedUntilNanos >= 0;
     }
 
-    boolean isModified() {
+    boolean isDamaged() {
         SectionFile currentFile = file;
-        return currentFile != null && currentFile.isModified();
+        return currentFile != null && currentFile.isDamaged();
     }
 
     /** Returns the memory that the section occupies. */

@@ -51,11 +51,6 @@ public final class SectionCache implements AutoCloseable {
             return view;
         }
 
-        /** Returns whether the file has changed since it was verified. */
-        public boolean isModified() {
-            return section.isModified();
-        }
-
         @Override
         public void close() {
             release(section);
@@ -84,8 +79,8 @@ public final class SectionCache implements AutoCloseable {
     public synchronized Reference acquire(
             SectionId id, NodeAddress source, MemoryPool queryPool, BiFunction<Buffer, MemoryContext, Object> opener) {
         CachedSection cached = sections.get(id);
-        if (cached != null && cached.isModified()) {
-            LOGGER.warn("The cache file of the {} has changed; fetching it again", id);
+        if (cached != null && cached.isDamaged()) {
+            LOGGER.warn("The cache file of the {} is damaged; fetching it again", id);
             remove(cached);
         }
         CachedSection section = sections.computeIfAbsent(id, _ -> createSection(id, queryPool));
@@ -115,7 +110,7 @@ public final class SectionCache implements AutoCloseable {
         List<SectionId> ids = new ArrayList<>();
         for (CachedSection section : findSections(imageId)) {
             SectionFile file = section.file;
-            if (file != null && file.isComplete() && !file.isModified()) {
+            if (file != null && file.isComplete() && !file.isDamaged()) {
                 ids.add(section.id);
                 retainIfShared(section);
             }
@@ -123,24 +118,29 @@ public final class SectionCache implements AutoCloseable {
         return ids;
     }
 
-    /** Returns the memory of loaded shared sections, up to the limit: the excess is in use, and is not retained. */
-    public synchronized long getCachedBytes() {
-        return Math.min(limits.memoryBytes(), getLoadedBytes());
+    /** Returns the memory that the views of shared sections have allocated. */
+    public long getAllocatedBytes() {
+        return sharedPool.getUsedBytes();
     }
 
-    /** Returns the size of the loaded shared sections, those beyond the limit included. */
-    public synchronized long getLoadedBytes() {
+    /** Returns the size of the files of the loaded shared sections. */
+    public synchronized long getMappedBytes() {
         return sections.values().stream()
-                .filter(section -> section.id.shared())
-                .mapToLong(CachedSection::getLoadedBytes)
+                .filter(section -> section.id.shared() && section.view != null)
+                .mapToLong(section -> section.id.size())
                 .sum();
+    }
+
+    /** Returns the size of all files. */
+    public synchronized long getDiskBytes() {
+        return sections.keySet().stream().mapToLong(SectionId::size).sum();
     }
 
     /** Applies the limits and ends expired leases. Call it a few times a second. */
     public synchronized void evictIdleSections() {
         long nowNanos = System.nanoTime();
-        long loadedBytes = getLoadedBytes();
-        long diskBytes = sections.keySet().stream().mapToLong(SectionId::size).sum();
+        long loadedBytes = getMappedBytes() + getAllocatedBytes();
+        long diskBytes = getDiskBytes();
         for (CachedSection section : List.copyOf(sections.values())) {
             if (!section.isIdle(nowNanos)) {
                 continue;
@@ -188,7 +188,7 @@ public final class SectionCache implements AutoCloseable {
             CachedSection section, NodeAddress source, View view, BiFunction<Buffer, MemoryContext, Object> opener) {
         try {
             view.future().complete(opener.apply(fetchFile(section, source).getBuffer(), view.memory()));
-        } catch (IOException | InterruptedException | RuntimeException e) {
+        } catch (IOException | InterruptedException | RuntimeException | InternalError e) {
             remove(section);
             // Closing the file at once wakes the children that wait for its chunks.
             closeFile(section);
@@ -205,7 +205,7 @@ public final class SectionCache implements AutoCloseable {
             LOGGER.warn("The cache file of the {} is damaged; fetching it again", section.id);
             existingFile.close();
         }
-        SectionFile file = new SectionFile(directory, section.id.size());
+        SectionFile file = SectionFile.createEmpty(directory, section.id.size());
         section.file = file;
         downloader.download(section.id, source, file, () -> section.deleted);
         return file;

@@ -12,9 +12,9 @@ import dev.zaffre.transport.Payloads;
 import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,7 +55,7 @@ public final class SectionDownloader {
 
     /** Fills {@code file}, or throws WORKER_LOST. It blocks. */
     void download(SectionId id, NodeAddress source, SectionFile file, BooleanSupplier isCancelled)
-            throws IOException, InterruptedException {
+            throws InterruptedException {
         try {
             JoinResponse tree = transport
                     .connect(source)
@@ -81,9 +81,11 @@ public final class SectionDownloader {
             }
             download.pullChunks(transport.connect(source), SOURCE_TIMEOUT);
         } catch (ExecutionException e) {
-            String problem = ZaffreException.from(e).getMessage();
-            throw new ZaffreException(
-                    ErrorCode.WORKER_LOST, "Cannot fetch the " + id + " from " + source + ": " + problem, e);
+            ZaffreException cause = ZaffreException.from(e);
+            String message = "Cannot fetch the " + id + " from " + source + ": " + cause.getMessage();
+            throw cause instanceof TransportException
+                    ? new UnreachableSourceException(source, message, cause)
+                    : new ZaffreException(ErrorCode.WORKER_LOST, message, cause);
         }
     }
 
@@ -107,8 +109,7 @@ public final class SectionDownloader {
             this.isCancelled = isCancelled;
         }
 
-        void pullChunks(Connection parent, Duration pingTimeout)
-                throws IOException, ExecutionException, InterruptedException {
+        void pullChunks(Connection parent, Duration pingTimeout) throws ExecutionException, InterruptedException {
             int chunkCount = Chunks.getCount(id.size());
             int damagedCount = 0;
             try {
@@ -152,7 +153,7 @@ public final class SectionDownloader {
             throw new CancellationException("No query needs the " + id);
         }
 
-        private boolean storeChunk(ByteBuf payload) throws IOException {
+        private boolean storeChunk(ByteBuf payload) {
             try {
                 receivedBytes.add(payload.readableBytes());
                 return file.appendChunk(nextChunkIndex, Payloads.asSegment(payload));

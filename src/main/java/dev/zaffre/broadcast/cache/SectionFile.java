@@ -1,6 +1,7 @@
 package dev.zaffre.broadcast.cache;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,32 +12,22 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The file of one section, mapped for as long as it exists. One thread fills it in order, and others may read the
- * chunks that it already has. It is never synced: a restarted worker starts with an empty cache.
+ * chunks that it already has. The file is unlinked as soon as it is open, so no other process can change or truncate it
+ * under a running join, and its disk space is freed when it is closed or the process ends.
  */
 public final class SectionFile implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(SectionFile.class);
-
-    private record Stamp(long size, FileTime modificationTime) {}
-
-    private final Path path;
+    private final Path directory;
 
     @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
     private final Arena arena = Arena.ofShared();
@@ -45,9 +36,6 @@ public final class SectionFile implements AutoCloseable {
 
     private volatile MemorySegment content;
     private volatile long[] checksums = {};
-    /** Present once the file is complete. */
-    private volatile @Nullable Stamp stamp;
-
     private volatile boolean hasDamagedChunk;
 
     @GuardedBy("this")
@@ -56,35 +44,39 @@ public final class SectionFile implements AutoCloseable {
     @GuardedBy("this")
     private boolean closed;
 
-    /** Creates a sparse file of {@code size} zero bytes. */
-    SectionFile(Path directory, long size) {
-        path = directory.resolve("section-" + UUID.randomUUID());
-        try (FileChannel channel = FileChannel.open(path, CREATE_NEW, READ, WRITE)) {
-            content = channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot create the broadcast cache file " + path, e);
-        }
+    private SectionFile(Path directory, FileChannel channel, long size) throws IOException {
+        this.directory = directory;
+        content = channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena);
         NativeMemory.adviseHugePages(content.address(), size);
+    }
+
+    /** Creates a sparse file of {@code size} zero bytes. */
+    static SectionFile createEmpty(Path directory, long size) throws IOException {
+        try (FileChannel channel = openUnlinked(directory)) {
+            return new SectionFile(directory, channel, size);
+        }
     }
 
     /**
      * Creates a complete file. {@code writer} gets {@code maxSize} zero bytes, and returns how many are the section.
      */
     public static SectionFile write(Path directory, long maxSize, ToLongFunction<Buffer> writer) throws IOException {
-        SectionFile file = new SectionFile(directory, maxSize);
-        try (FileChannel channel = FileChannel.open(file.path, WRITE)) {
-            long size = writer.applyAsLong(file.getBuffer());
-            file.content = file.content.asSlice(0, size);
-            channel.truncate(size);
-            file.checksums = Chunks.computeChecksums(file.content);
-            file.publishChunks(file.checksums.length);
-            return file;
-        } catch (IOException | RuntimeException e) {
-            file.close();
-            throw e;
-        } catch (InternalError e) {
-            file.close();
-            throw file.createWriteException(e);
+        try (FileChannel channel = openUnlinked(directory)) {
+            SectionFile file = new SectionFile(directory, channel, maxSize);
+            try {
+                long size = writer.applyAsLong(file.getBuffer());
+                file.content = file.content.asSlice(0, size);
+                channel.truncate(size);
+                file.checksums = Chunks.computeChecksums(file.content);
+                file.publishChunks(file.checksums.length);
+                return file;
+            } catch (IOException | RuntimeException e) {
+                file.close();
+                throw e;
+            } catch (InternalError e) {
+                file.close();
+                throw file.createWriteException(e);
+            }
         }
     }
 
@@ -108,9 +100,6 @@ public final class SectionFile implements AutoCloseable {
         mappingLock.writeLock().lock();
         try {
             arena.close();
-            Files.deleteIfExists(path);
-        } catch (IOException e) {
-            LOGGER.warn("Cannot delete the broadcast cache file {}: {}", path, e.toString());
         } finally {
             mappingLock.writeLock().unlock();
         }
@@ -124,23 +113,18 @@ public final class SectionFile implements AutoCloseable {
         checksums = expectedChecksums;
     }
 
-    boolean isComplete() {
-        return stamp != null;
+    synchronized boolean isComplete() {
+        return availableChunkCount == Chunks.getCount(content.byteSize());
     }
 
-    /** Returns whether something else is known to have changed or deleted the file, which the mapping would expose. */
-    boolean isModified() {
-        Stamp expected = stamp;
-        try {
-            return hasDamagedChunk || (expected != null && !expected.equals(readStamp()));
-        } catch (IOException _) {
-            return true;
-        }
+    /** Returns whether a chunk has failed its checksum when it was read for another worker. */
+    boolean isDamaged() {
+        return hasDamagedChunk;
     }
 
     /** Reads the whole file, which also faults its pages in, and returns whether it matches its checksums. */
     boolean verifyContent() {
-        return !isModified() && Arrays.equals(Chunks.computeChecksums(content), checksums);
+        return !hasDamagedChunk && Arrays.equals(Chunks.computeChecksums(content), checksums);
     }
 
     /** Removes the pages from this process. */
@@ -149,7 +133,7 @@ public final class SectionFile implements AutoCloseable {
     }
 
     /** Stores the next chunk if it matches its checksum, and returns whether it does. */
-    boolean appendChunk(int chunkIndex, MemorySegment chunk) throws IOException {
+    boolean appendChunk(int chunkIndex, MemorySegment chunk) {
         if (!matchesChecksum(chunkIndex, chunk)) {
             return false;
         }
@@ -174,7 +158,7 @@ public final class SectionFile implements AutoCloseable {
     boolean copyChunk(int chunkIndex, MemorySegment target) {
         mappingLock.readLock().lock();
         try {
-            if (!arena.scope().isAlive() || isModified()) {
+            if (!arena.scope().isAlive() || hasDamagedChunk) {
                 return false;
             }
             if (!matchesChecksum(chunkIndex, target.copyFrom(Chunks.slice(content, chunkIndex)))) {
@@ -194,26 +178,22 @@ public final class SectionFile implements AutoCloseable {
         return chunk.byteSize() == getChunkSize(chunkIndex) && Chunks.computeChecksum(chunk) == checksums[chunkIndex];
     }
 
-    private void publishChunks(int chunkCount) throws IOException {
-        if (chunkCount == checksums.length) {
-            stamp = readStamp();
-        }
-        synchronized (this) {
-            availableChunkCount = chunkCount;
-            notifyAll();
-        }
+    private synchronized void publishChunks(int chunkCount) {
+        availableChunkCount = chunkCount;
+        notifyAll();
     }
 
-    private Stamp readStamp() throws IOException {
-        BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-        return new Stamp(attributes.size(), attributes.lastModifiedTime());
+    /** On POSIX systems, DELETE_ON_CLOSE unlinks the file when it is opened. */
+    private static FileChannel openUnlinked(Path directory) throws IOException {
+        return FileChannel.open(
+                directory.resolve("section-" + UUID.randomUUID()), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
     }
 
     /** The JVM reports a store to a mapped page that has no disk space as an InternalError. */
     private ZaffreException createWriteException(InternalError cause) {
         return new ZaffreException(
                 ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                "Cannot write " + Units.formatSize(content.byteSize()) + " to " + path
+                "Cannot write " + Units.formatSize(content.byteSize()) + " to " + directory
                         + ": the disk is full or failing",
                 cause);
     }

@@ -7,9 +7,6 @@ import java.util.concurrent.CompletableFuture;
 public interface ImageHandle extends AutoCloseable {
     CompletableFuture<Image> getImage();
 
-    /** Throws if the bytes of the image may have changed since they were verified. */
-    void checkIntact();
-
     @Override
     void close();
 }

@@ -15,7 +15,6 @@ final class ImageOperator implements Operator {
     private final ImageHandle handle;
     private final Function<Image, Operator> delegateFactory;
     private @Nullable Operator delegate;
-    private boolean finished;
 
     ImageOperator(ImageHandle handle, Function<Image, Operator> delegateFactory) {
         this.handle = handle;
@@ -45,17 +44,12 @@ final class ImageOperator implements Operator {
             }
             delegate = delegateFactory.apply(getLoadedImage());
         }
-        if (delegate.isFinished()) {
-            handle.checkIntact();
-            finished = true;
-            return null;
-        }
-        return delegate.getOutput();
+        return delegate.isFinished() ? null : delegate.getOutput();
     }
 
     @Override
     public boolean isFinished() {
-        return finished;
+        return delegate != null && delegate.isFinished();
     }
 
     @Override

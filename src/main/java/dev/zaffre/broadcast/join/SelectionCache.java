@@ -134,9 +134,9 @@ public final class SelectionCache {
         return new BuildFilter(key, entry, filter, imageTypes, shared);
     }
 
-    /** Returns the memory of the selections, up to the limit: the excess is in use, and is not retained. */
-    public long getCachedBytes() {
-        return Math.min(limit, pool.getUsedBytes());
+    /** Returns the memory of the selections. Those in use may take it above the limit. */
+    public long getAllocatedBytes() {
+        return pool.getUsedBytes();
     }
 
     /** Frees every selection that is not in use. */

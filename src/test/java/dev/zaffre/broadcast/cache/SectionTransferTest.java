@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.broadcast.cache.SectionProtocol.JoinRequest;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.testing.MappedFiles;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Payloads;
 import dev.zaffre.transport.Response;
@@ -58,10 +59,12 @@ class SectionTransferTest {
     }
 
     @AfterEach
-    void stopNodes() throws IOException {
+    void stopNodes() {
         relay.close();
         nodes.forEach(CacheNode::close);
-        waitUntil("every file is deleted", () -> directory.toFile().list().length == 0);
+        waitUntil(
+                "every file is deleted",
+                () -> MappedFiles.listAddresses(directory).isEmpty());
     }
 
     @Test

@@ -1,0 +1,24 @@
+package dev.zaffre.common;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Directories whose files are of no use once their process has ended. */
+public final class ScratchDirectories {
+    private ScratchDirectories() {}
+
+    /** Creates {@code directory}, deletes the files matching {@code glob} that an earlier process left, and returns it. */
+    public static Path prepareDirectory(Path directory, String glob) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(directory), glob)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+            return directory;
+        } catch (IOException e) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION, "Cannot prepare the directory " + directory + ": " + e, e);
+        }
+    }
+}
