@@ -78,6 +78,10 @@ coordinator answers with what to copy and what it no longer needs. Placement cha
 from the manifest and the live workers. A test found that a surplus copy could be deleted under a query that had just
 been assigned to it; such a copy is now hidden from new queries first.
 
-Known gap: if the writer loses its disk in the middle of a change that reached only a minority of the workers, and those
-stay away until the others have deleted the change's files, their return revives a catalog whose files are gone. Closing
-it needs a generation number that the majority grants before each change.
+A writer that lost its disk during a change that had reached only a minority recovered the previous catalog, and had the
+change's files deleted as garbage. The minority's return then revived a catalog whose files were gone, and the files of the
+confirmed version were deleted in turn. Its next change could also reuse the lost generation number. A generation that the
+majority grants before each change would close both, at the cost of another durable round. Instead, a restarted writer keeps
+unreferenced files until every worker has reported or it has confirmed a change, and a generation is at least the time in
+milliseconds. That assumes that the writer's clock does not go back across its restart, and leaves one gap: a lost change
+that only a worker has which that same change added.

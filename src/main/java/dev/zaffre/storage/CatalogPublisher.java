@@ -45,6 +45,7 @@ final class CatalogPublisher {
     private final Holdings holdings;
     private final Executor executor;
     private volatile boolean isChanging;
+    private volatile boolean hasConfirmedChange;
 
     CatalogPublisher(CatalogStore store, TablePins pins, Holdings holdings, Executor executor) {
         this.store = store;
@@ -56,6 +57,11 @@ final class CatalogPublisher {
     /** Returns whether workers may have files that no catalog assigns to them yet. */
     boolean isChanging() {
         return isChanging;
+    }
+
+    /** Returns whether this process has published a catalog that supersedes every change of earlier processes. */
+    boolean hasConfirmedChange() {
+        return hasConfirmedChange;
     }
 
     /** Blocks until earlier changes and {@code change} have ended. */
@@ -107,7 +113,7 @@ final class CatalogPublisher {
         List<Worker> workers = holdings.listWorkers();
         List<String> voterIds = getIds(listEligibleWorkers(drainedWorkerIds));
         CatalogState next =
-                new CatalogState(previous.generation() + 1, voterIds, drainedWorkerIds, manifestIds, imports);
+                new CatalogState(computeNextGeneration(previous), voterIds, drainedWorkerIds, manifestIds, imports);
         if (voterIds.isEmpty() || !includesHalf(getIds(workers), previous.workerIds()) || !store.advanceTo(next)) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE, "The workers or the catalog changed meanwhile; no table was changed");
@@ -130,6 +136,7 @@ final class CatalogPublisher {
                     ErrorCode.DATA_UNAVAILABLE,
                     "The change is visible but not confirmed as durable: only " + storingIds + " have stored it");
         }
+        hasConfirmedChange = true;
     }
 
     /** Runs {@code call} for every worker at once. Throws the first failure, after every call has ended. */
@@ -143,6 +150,11 @@ final class CatalogPublisher {
 
     static List<String> getIds(List<Worker> workers) {
         return workers.stream().map(Worker::id).toList();
+    }
+
+    /** The clock puts it above any unconfirmed change that the writer lost with its disk, and that absent workers have. */
+    private static long computeNextGeneration(CatalogState previous) {
+        return Math.max(previous.generation() + 1, System.currentTimeMillis());
     }
 
     /** Returns whether {@code workerIds} has at least one worker, and at least half of {@code voterIds}. */

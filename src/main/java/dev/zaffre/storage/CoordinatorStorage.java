@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +58,9 @@ public final class CoordinatorStorage implements AutoCloseable {
     private final CatalogStore store;
     private final TablePins pins;
     private final CatalogPublisher publisher;
+    /** The workers that have shown that they have no newer catalog. */
+    private final Set<String> reportedWorkerIds = ConcurrentHashMap.newKeySet();
+
     private volatile boolean hasQuorum;
 
     @GuardedBy("this")
@@ -161,11 +165,13 @@ public final class CoordinatorStorage implements AutoCloseable {
     private Instructions answerReport(Connection connection, Report report) {
         adoptCatalog(connection, report.generation());
         boolean mayDelete = hasQuorum && !publisher.isChanging();
+        boolean mayDeleteUnreferenced = !mayMissUnconfirmedChange();
         TableSet tables = pins.getCurrent();
         ReplicaPlan plan = getPlan(tables);
         String workerId = connection.getPeer().nodeId();
         Set<Long> unneededFileIds = Stream.concat(report.heldFileIds().stream(), report.damagedFileIds().stream())
-                .filter(id -> mayDelete && (!pins.isReferenced(id) || isUnusedSurplus(plan, workerId, id)))
+                .filter(id -> mayDelete
+                        && (pins.isReferenced(id) ? isUnusedSurplus(plan, workerId, id) : mayDeleteUnreferenced))
                 .collect(Collectors.toSet());
         return new Instructions(
                 tables.getState().generation(),
@@ -174,6 +180,16 @@ public final class CoordinatorStorage implements AutoCloseable {
                 pins.countPinsThatMayUse(workerId),
                 plan.listMissingFiles(workerId),
                 unneededFileIds);
+    }
+
+    /**
+     * Returns whether an absent worker may have a change that the writer lost with its disk. Every node adopts that
+     * change when the worker returns, so its files, which the current catalog does not refer to, must still exist.
+     */
+    private boolean mayMissUnconfirmedChange() {
+        return isWriter
+                && !publisher.hasConfirmedChange()
+                && !reportedWorkerIds.containsAll(pins.getCurrent().getState().workerIds());
     }
 
     /** A copy becomes surplus by a new holder or a new catalog, and a query that started earlier may still read it. */
@@ -187,6 +203,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 store.pull(worker, generation);
                 pins.activateStoredCatalog();
             }
+            reportedWorkerIds.add(worker.getPeer().nodeId());
         } catch (IOException e) {
             LOGGER.warn("Cannot copy the catalog of {}: {}", worker, e.getMessage());
         }

@@ -233,6 +233,46 @@ class ReplicationTest {
         assertFails(() -> cluster.changeTable(WRITER, drop), ErrorCode.DATA_UNAVAILABLE, "half of the workers");
     }
 
+    @Test
+    void unconfirmedChangeThatAMinorityRevivesHasItsFiles() throws IOException {
+        loseChangeThatOnlyWorker2Stored();
+
+        restartWorker("worker-2");
+
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(1_000));
+    }
+
+    @Test
+    void confirmedChangeSupersedesALostUnconfirmedOne() throws IOException {
+        loseChangeThatOnlyWorker2Stored();
+        changeTable(Action.REPLACE, "t", 2_000);
+        cluster.close();
+        cluster.eraseDisk(WRITER);
+
+        cluster.startCoordinator(WRITER);
+        WORKERS.reversed().forEach(cluster::startWorker);
+        WORKERS.forEach(cluster::waitUntilCaughtUp);
+
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(2_000));
+    }
+
+    /** Leaves the writer and the other workers running with the previous catalog and the files of both versions. */
+    private void loseChangeThatOnlyWorker2Stored() throws IOException {
+        List<String> majority = WORKERS.subList(0, 2);
+        for (String id : majority) {
+            cluster.copyDisk(id, "old-" + id);
+        }
+        cluster.startNodes(3);
+        changeTable(Action.REPLACE, "t", 1_000);
+        cluster.close();
+        cluster.eraseDisk(WRITER);
+        for (String id : majority) {
+            cluster.copyDisk("old-" + id, id);
+        }
+        cluster.startNodes(2);
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
     private void restartWorker(String id) {
         cluster.startWorker(id);
         cluster.waitUntilCaughtUp(id);

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -219,7 +220,7 @@ final class StorageCluster implements AutoCloseable {
     void copyDisk(String sourceId, String targetId) throws IOException {
         Path target = Files.createDirectories(root.resolve(targetId).resolve("tables"));
         for (Path path : listFiles(sourceId, "")) {
-            Files.copy(path, target.resolve(path.getFileName()));
+            Files.copy(path, target.resolve(path.getFileName()), StandardCopyOption.REPLACE_EXISTING);
         }
     }
 
