@@ -95,6 +95,20 @@ class RecoveryTest {
     }
 
     @Test
+    void aWorkerThatIsLostBeforeItsFirstBatchCostsNoRow() throws IOException {
+        startCluster(Map.of("lookup_simulator.latency", "1s"));
+        String sql = "SELECT s.sale_id, c.segment FROM sales s LEFT JOIN customer_profile c USING (customer_id)";
+        try (Query query = client.submit(QueryRequest.of(sql))) {
+            TestCluster.waitUntil("tasks wait for the store", () -> cluster.sumMetric("zaffre_active_tasks") >= 3);
+            cluster.stopNode("worker-1");
+
+            List<String> rows = new ArrayList<>();
+            QueryRows.appendRemainingPages(query, rows);
+            assertThat(rows.stream().distinct().count()).isEqualTo(rows.size()).isEqualTo(600_000);
+        }
+    }
+
+    @Test
     void aSpooledResultOutlivesEveryWorkerAndTheLookupStore() throws IOException {
         startCluster(Map.of());
         long rowCount = QueryRows.fetchCount(client, "SELECT count(*) FROM (" + EXPORT + ")");
