@@ -32,6 +32,9 @@ final class DrainCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         DrainStatus status = requestDrain();
         System.out.println(id + " has no assigned files and gets no new work");
+        if (!status.isConnected() && writer.stateDirectory == null) {
+            ClusterCommand.printWarning(id + " is not connected. If its process still runs, stop it.");
+        }
         if (status.queryCount() > 0) {
             System.out.println("Waiting for earlier queries: " + status.queryCount());
         }

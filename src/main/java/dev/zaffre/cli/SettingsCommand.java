@@ -8,16 +8,23 @@ import java.util.Comparator;
 import java.util.Locale;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
-@Command(name = "settings", description = "List the configuration keys, with their defaults for this whole machine.")
+@Command(
+        name = "settings",
+        description = "List the configuration keys, with their values for this whole machine and --set.")
 final class SettingsCommand implements Runnable {
+    @Mixin
+    SettingsOption settings;
+
     @Override
     public void run() {
+        Configuration configuration = settings.parseConfiguration();
         SettingCatalog.ALL.stream()
                 .sorted(Comparator.comparing(Setting::key))
                 .forEach(setting -> System.out.printf(
                         "%s = %s%n    %s%n",
-                        setting.key(), formatValue(Configuration.DEFAULTS.get(setting)), setting.description()));
+                        setting.key(), formatValue(configuration.get(setting)), setting.description()));
     }
 
     private static String formatValue(Object value) {

@@ -90,7 +90,7 @@ final class VersionCheckingLoad implements AutoCloseable {
                 assertThat(versions.dimension()).isGreaterThanOrEqualTo(minimum.dimension());
                 queryCount.incrementAndGet();
                 // It leaves the commands under test some CPU on a small machine.
-                Thread.sleep(20);
+                Thread.sleep(100);
             }
         }
         return queryCount.get();
