@@ -64,8 +64,12 @@ final class LookupJoinOperator implements Operator {
             return !isInputFinished;
         }
         // A row may be held twice: in its key group and in the probe result.
-        long lookupBytes = 2 * queuedRowCount * last.getProbeResult().getCache().estimateRowBytes();
-        return !last.isBorrowed() && queuedInputBytes + lookupBytes < maxQueuedBytes && memory.canGrow(0);
+        RowCache cache = last.getProbeResult().getCache();
+        long lookupBytes = 2 * queuedRowCount * cache.estimateRowBytes();
+        return !last.isBorrowed()
+                && queuedInputBytes + lookupBytes < maxQueuedBytes
+                && memory.canGrow(0)
+                && cache.canBufferMoreKeys();
     }
 
     @Override

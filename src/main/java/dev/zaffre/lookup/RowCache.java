@@ -110,6 +110,11 @@ final class RowCache {
         return group;
     }
 
+    /** Returns whether the groups of all queries leave room for a task to probe ahead of the batch that it waits for. */
+    boolean canBufferMoreKeys() {
+        return client.bufferMemory().canGrow(0);
+    }
+
     @Nullable
     KeyGroup findGroup(long groupId) {
         return groupsById.get(groupId);

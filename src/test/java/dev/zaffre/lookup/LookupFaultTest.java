@@ -66,6 +66,27 @@ class LookupFaultTest {
     }
 
     @Test
+    void queriesThatTogetherExceedTheBufferLimitWaitInsteadOfFailing() {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.buffer_limit", "4MB"));
+                Query first = fixture.startQuery(1000);
+                Query second = fixture.startQuery(1000)) {
+            long keyCount = 0;
+            for (; first.operator.needsInput(); keyCount += 1000) {
+                first.addKeys(createKeys(keyCount, keyCount + 1000));
+            }
+
+            second.addKeys(createKeys(-1000, 0));
+
+            assertThat(keyCount).isGreaterThan(1000);
+            assertThat(second.operator.needsInput()).isFalse();
+            store.requestAction = Request::answer;
+            store.listOpenRequests().forEach(Request::answer);
+            assertThat(second.readRows()).isEqualTo(createExpectedRows("v1", createKeys(-1000, 0)));
+        }
+    }
+
+    @Test
     void stopsAcceptingInputAtTheByteLimitWhileTheFirstResponseIsDelayed() {
         int valueLength = 10_000;
         store.valueFunction = (key, _) -> "x".repeat(valueLength) + key;

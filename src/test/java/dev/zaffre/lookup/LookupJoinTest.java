@@ -181,6 +181,9 @@ class LookupJoinTest {
             }
             queries.forEach(CompletableFuture::join);
             assertThat(fixture.cachePool.getUsedBytes()).isBetween(1L << 20, 5L << 20);
+            assertThat(fixture.service.getCachedBytes())
+                    .as("the rows and their dictionaries")
+                    .isGreaterThan(fixture.cachePool.getUsedBytes());
         }
     }
 
