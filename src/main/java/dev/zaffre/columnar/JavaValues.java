@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,8 @@ public final class JavaValues {
             case Boolean flag -> flag ? 1 : 0;
             case BigDecimal _ -> toUnscaled(type, value).longValueExact();
             case LocalDate date -> date.toEpochDay();
-            case LocalDateTime time -> time.toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND + time.getNano() / 1_000;
+            case LocalDateTime time ->
+                time.toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND + time.getLong(ChronoField.MICRO_OF_SECOND);
             default -> ((Number) value).longValue();
         };
     }

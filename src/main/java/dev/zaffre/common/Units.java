@@ -36,6 +36,11 @@ public final class Units {
                 parseQuantity(text, NANOS_PER_UNIT, "a duration such as 5ms (units: us, ms, s, m, h, d)"));
     }
 
+    /** Converts to milliseconds with three decimal places. */
+    public static double toMillis(long nanos) {
+        return Math.round(nanos / 1e3) / 1e3;
+    }
+
     public static String formatSize(long byteCount) {
         int exponent = Math.min(4, (63 - Long.numberOfLeadingZeros(Math.max(1, byteCount))) / 10);
         if (exponent == 0) {

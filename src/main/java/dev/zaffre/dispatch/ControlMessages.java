@@ -32,8 +32,8 @@ public final class ControlMessages {
 
     public record Join(NodeAddress address, int threadCount, long memoryLimit) {}
 
-    /** A sign of life; {@code crowded} asks for as few tasks as possible. */
-    public record Heartbeat(boolean crowded) {}
+    /** Shows that the worker is alive; {@code memoryPressure} asks for as few tasks as possible. */
+    public record Heartbeat(boolean memoryPressure) {}
 
     /** Starts this worker's part of an attempt; a {@code small} one may use memory that is kept from large ones. */
     public record Start(

@@ -34,6 +34,6 @@ final class StreamMessages {
     /** The end marker. Only this ends a stream; a closed connection never does. */
     record End(long rowCount, long splitCount) {}
 
-    /** Lets the sender go on while it has sent fewer than {@code consumedBytes + window} bytes. */
+    /** Lets the sender continue while it has sent fewer than {@code consumedBytes + window} bytes. */
     record Credit(StreamId stream, long consumedBytes, int window) {}
 }

@@ -42,7 +42,7 @@ public interface Operator {
     }
 
     /**
-     * Asks the operator to give up memory that it can spill or recompute, because the task waits for a slow consumer.
+     * Asks the operator to release memory that it can spill or recompute, because the task waits for a slow consumer.
      * Returns whether it has more to do; it is then called again, after its blocker if it has one. Its last output
      * batch, string bytes included, must stay valid.
      */

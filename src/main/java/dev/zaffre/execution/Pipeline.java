@@ -65,8 +65,8 @@ public final class Pipeline {
     }
 
     /**
-     * Asks the operators to give up memory while the sink is blocked, and returns the future after which to call again;
-     * absent if they have nothing more to give.
+     * Asks the operators to release memory while the sink is blocked, and returns the future after which to call again;
+     * absent if they have nothing more to release.
      */
     public @Nullable CompletableFuture<?> releaseMemory() {
         for (int index = operators.size() - 1; index >= firstOpenIndex; index--) {

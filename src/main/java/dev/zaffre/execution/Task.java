@@ -138,7 +138,7 @@ public final class Task {
         return release == null ? blocker : CompletableFuture.anyOf(blocker, release);
     }
 
-    /** Returns whether the task can go on at once. */
+    /** Returns whether the task is runnable at once. */
     private boolean suspend(@Nullable CompletableFuture<?> blocker) {
         synchronized (this) {
             if (blocker == null || state == State.RUNNING_WOKEN) {

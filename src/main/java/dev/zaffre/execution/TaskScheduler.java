@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs tasks in time slices on a fixed number of threads.
  *
- * <p>A query sinks through the levels of its {@link CpuAccount} as it uses CPU. The levels that have work share the CPU
+ * <p>A query is demoted by its {@link CpuAccount} as it uses CPU. The levels that have work share the CPU
  * by weight (stride scheduling), so short queries go first and long ones keep a guaranteed share. Within a level the
  * oldest query runs first, which keeps few queries half done and holding memory; no query waits long, because the older
  * ones leave the level. The last level, which nobody leaves, is round robin.
@@ -42,7 +42,6 @@ public final class TaskScheduler implements AutoCloseable {
     private final Condition workAvailable = lock.newCondition();
     private final List<Level> levels = new ArrayList<>();
     private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
-    private final List<Thread> threads = new ArrayList<>();
 
     @GuardedBy("lock")
     private long virtualNanos;
@@ -58,12 +57,8 @@ public final class TaskScheduler implements AutoCloseable {
             levels.add(new Level(weight));
         }
         for (int index = 0; index < threadCount; index++) {
-            threads.add(Thread.ofPlatform().name("execution-" + index).daemon().start(this::runTasks));
+            Thread.ofPlatform().name("execution-" + index).daemon().start(this::runTasks);
         }
-    }
-
-    public int getThreadCount() {
-        return threads.size();
     }
 
     /** Lets the threads end once no task is queued. */
@@ -101,7 +96,7 @@ public final class TaskScheduler implements AutoCloseable {
         Level level = levels.get(urgent ? 0 : account.getLevel());
         long rank = urgent ? Long.MIN_VALUE : level.equals(levels.getLast()) ? 0 : account.getStartNanos();
         boolean interactive = urgent || account.isInteractive();
-        // A level earns no credit while it is idle.
+        // An idle level accumulates no credit.
         level.virtualNanos = Math.max(level.virtualNanos, virtualNanos);
         level.queue.add(new Entry(task, account, level, rank, nextSequence++, interactive));
         queuedInteractiveCount.addAndGet(interactive ? 1 : 0);
@@ -111,10 +106,10 @@ public final class TaskScheduler implements AutoCloseable {
         Entry entry = takeEntry(null, 0, false);
         while (entry != null) {
             long startNanos = System.nanoTime();
-            boolean canGoOn = entry.task().runSlice(() -> System.nanoTime() - startNanos < getSliceNanos());
+            boolean isRunnable = entry.task().runSlice(() -> System.nanoTime() - startNanos < getSliceNanos());
             long elapsedNanos = System.nanoTime() - startNanos;
             entry.account().add(elapsedNanos);
-            entry = takeEntry(entry, elapsedNanos, canGoOn);
+            entry = takeEntry(entry, elapsedNanos, isRunnable);
         }
     }
 
@@ -123,20 +118,20 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     /**
-     * Charges the previous slice to its level, and waits for the next task; absent once closed. A task that can go on is
+     * Charges the previous slice to its level, and waits for the next task; absent once closed. A runnable task is
      * queued without waking another thread, which would move it to a core with a cold cache.
      */
-    private @Nullable Entry takeEntry(@Nullable Entry previous, long elapsedNanos, boolean previousCanGoOn) {
+    private @Nullable Entry takeEntry(@Nullable Entry previous, long elapsedNanos, boolean isPreviousRunnable) {
         lock.lock();
         try {
             if (previous != null) {
                 previous.level().virtualNanos += elapsedNanos / previous.level().weight;
-                if (previousCanGoOn) {
+                if (isPreviousRunnable) {
                     addEntry(previous.task(), previous.account(), false);
                 }
             }
             while (true) {
-                Level next = findMostEntitledLevel();
+                Level next = findLevelWithLeastVirtualTime();
                 if (next != null) {
                     virtualNanos = Math.max(virtualNanos, next.virtualNanos);
                     Entry entry = next.queue.remove();
@@ -153,7 +148,7 @@ public final class TaskScheduler implements AutoCloseable {
         }
     }
 
-    private @Nullable Level findMostEntitledLevel() {
+    private @Nullable Level findLevelWithLeastVirtualTime() {
         Level best = null;
         for (Level level : levels) {
             if (!level.queue.isEmpty() && (best == null || level.virtualNanos < best.virtualNanos)) {

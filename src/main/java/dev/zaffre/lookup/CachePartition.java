@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * One lock and one memory budget, for one hash partition of every cache of a worker. All access to the tables, and every method but {@link #isBypassed}, needs this object's monitor.
  */
 final class CachePartition {
-    /** Less growth than this does not repay a rebuild. */
+    /** Less growth than this does not amortize a rebuild. */
     private static final double MIN_GROWTH_FACTOR = 1.2;
 
     /** Rebuilding a table of this size takes a few milliseconds. */

@@ -24,7 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** A node that stands in for a remote key-value store. It serves one shard of Parquet tables, by key alone. */
+/** A node that simulates a remote key-value store. It serves one shard of Parquet tables, by key alone. */
 public final class LookupSimulator implements Node {
     private final FaultInjector faults;
     private final MemoryContext memory;

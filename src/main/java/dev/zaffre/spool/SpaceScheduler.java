@@ -17,11 +17,11 @@ import java.util.Set;
  * Decides which pending segments get space and which segments spill. Guarded by the spool's lock.
  *
  * <p>No fetch waits for space forever. A page that needs more than its result's reservation reserves all its missing
- * rows at once, or takes nothing; it is refused if it can never fit, or after a timeout. A result that holds almost
- * nothing always gets one more segment for a waiting fetch, so that small pages progress whatever other clients do.
+ * rows at once, or takes nothing; it is refused if it can never fit, or after a timeout. A result below a minimum
+ * size always gets one more segment for a waiting fetch, so that small pages progress whatever other clients do.
  */
 final class SpaceScheduler {
-    /** A result below this size, or with a single segment, holds almost nothing. */
+    /** A result below this size, or with a single segment, is below the minimum space. */
     private static final long MIN_PROGRESS_BYTES = 64 << 10;
 
     private final SpoolBudget budget;
@@ -126,7 +126,7 @@ final class SpaceScheduler {
             result.reservePage(missingBytes);
             return true;
         }
-        return canCommitReadAhead(result) || holdsAlmostNothing(result.log);
+        return canCommitReadAhead(result) || isBelowMinimumSpace(result.log);
     }
 
     private boolean hasMemoryForPage(ResultState result, Fetch fetch, Purpose purpose) {
@@ -139,10 +139,10 @@ final class SpaceScheduler {
             return false;
         }
         result.discardSkippedRows(fetch);
-        return holdsAlmostNothing(result.log) || budget.hasMemory(result.log.getPendingBytes(), purpose);
+        return isBelowMinimumSpace(result.log) || budget.hasMemory(result.log.getPendingBytes(), purpose);
     }
 
-    private static boolean holdsAlmostNothing(SegmentLog log) {
+    private static boolean isBelowMinimumSpace(SegmentLog log) {
         return log.getSegmentCount() <= 1 || log.getUsedBytes() < MIN_PROGRESS_BYTES;
     }
 
@@ -158,7 +158,7 @@ final class SpaceScheduler {
         long stalledNanos = nowNanos - stallNanosByResult.computeIfAbsent(result, _ -> nowNanos);
         long pageBytes = result.log.getUsedBytes() + estimateMissingBytes(result.log, fetch.request());
         boolean canEverFit = pageBytes <= purpose.getShare(budget.getCapacity());
-        boolean awaitsOnlyMemory = canCommitReadAhead(result) || holdsAlmostNothing(result.log);
+        boolean awaitsOnlyMemory = canCommitReadAhead(result) || isBelowMinimumSpace(result.log);
         boolean awaitsSpill = awaitsOnlyMemory && manager.isFreeingSpace();
         if (awaitsSpill || (canEverFit && stalledNanos <= pageTimeout.toNanos())) {
             return false;
@@ -176,26 +176,27 @@ final class SpaceScheduler {
         return true;
     }
 
-    /** Spills from the result whose memory is coldest: the largest product of its bytes and its client's idle time. */
+    /** Spills from the result with the largest product of its bytes and its client's idle time. */
     private void startSpills() {
         while (manager.shouldSpill(isMemoryAwaited)) {
             long nowNanos = System.nanoTime();
-            SegmentLog coldestLog = null;
-            Segment coldestSegment = null;
-            double maxColdness = -1;
+            SegmentLog victimLog = null;
+            Segment victimSegment = null;
+            double maxSpillPriority = -1;
             for (ResultState result : spillableResults) {
-                double coldness = (double) result.log.getSpillableBytes() * (nowNanos - result.getLastFetchNanos());
-                Segment segment = coldness > maxColdness ? result.log.findSpillCandidate() : null;
+                double spillPriority =
+                        (double) result.log.getSpillableBytes() * (nowNanos - result.getLastFetchNanos());
+                Segment segment = spillPriority > maxSpillPriority ? result.log.findSpillCandidate() : null;
                 if (segment != null && budget.hasDisk(segment.size)) {
-                    coldestLog = result.log;
-                    coldestSegment = segment;
-                    maxColdness = coldness;
+                    victimLog = result.log;
+                    victimSegment = segment;
+                    maxSpillPriority = spillPriority;
                 }
             }
-            if (coldestLog == null || coldestSegment == null) {
+            if (victimLog == null || victimSegment == null) {
                 return;
             }
-            coldestLog.spillSegment(coldestSegment);
+            victimLog.spillSegment(victimSegment);
         }
     }
 }

@@ -40,7 +40,7 @@ final class ColumnEstimator {
         ColumnEstimator estimator = new ColumnEstimator();
         int sampleCount = Math.min(SAMPLED_SPLIT_COUNT, table.getSplitCount());
         for (int sample = 0; sample < sampleCount; sample++) {
-            int splitIndex = (int) ((2L * sample + 1) * table.getSplitCount() / (2 * sampleCount));
+            int splitIndex = (int) ((2L * sample + 1) * table.getSplitCount() / (2L * sampleCount));
             try (MemoryContext splitMemory = memory.createChild()) {
                 Batch batch = table.readSplit(splitIndex, List.of(column), splitMemory);
                 estimator.addSplit(batch.getColumn(0), Math.min(batch.rowCount(), SAMPLED_ROW_COUNT / sampleCount));

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /**
  * Measures how long a connection has received nothing. Any message counts, so a peer with a backlog is not silent. Time
  * is counted in ticks of the thread that reads the connection, not by the clock, so a node that is paused or starved
- * blames no peer for it.
+ * does not suspect its peer.
  */
 public final class SilenceTimer {
     private final Connection connection;

@@ -74,7 +74,8 @@ final class CoordinatorLink {
     /** A worker that hears nothing falls silent too, so that a one-way partition is suspected as quickly as a full one. */
     private void sendHeartbeat(Connection connection, Duration silence) {
         if (connection.equals(joinedConnection) && silence.compareTo(interval.multipliedBy(2)) <= 0) {
-            var _ = connection.call(ControlMessages.HEARTBEAT, new Heartbeat(admission.isCrowded()), leaseTimeout);
+            var _ = connection.call(
+                    ControlMessages.HEARTBEAT, new Heartbeat(admission.hasMemoryPressure()), leaseTimeout);
         }
     }
 

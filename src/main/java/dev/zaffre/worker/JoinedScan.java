@@ -47,7 +47,7 @@ final class JoinedScan {
             return false;
         }
         boolean hasCondition = join.buildFilter() != null || join.residual() != null;
-        // A worker does not load the image's key column to emit it; the probe key stands in for it.
+        // A worker does not load the image's key column to emit it; it emits the probe key instead.
         int keyIndex = image.keys().getFirst();
         boolean emitsKey = join.buildOutputs().contains(keyIndex);
         Type probeKeyType = join.input().getOutputTypes().get(join.probeKeys().getFirst());

@@ -16,7 +16,7 @@ final class MemoryAdmission {
 
     private static final double LARGE_ATTEMPT_SHARE = 0.35;
     private static final double SMALL_ATTEMPT_SHARE = 0.6;
-    private static final double CROWDED_SHARE = 0.15;
+    private static final double MEMORY_PRESSURE_SHARE = 0.15;
     /** Large attempts wait rather than push the running ones to disk. */
     private static final double LARGE_ATTEMPT_MAX_USED_SHARE = 0.6;
 
@@ -48,7 +48,7 @@ final class MemoryAdmission {
     }
 
     /** Returns whether new attempts should come with few tasks, so that more of them fit. */
-    synchronized boolean isCrowded() {
-        return reservedBytes > pool.getLimit() * CROWDED_SHARE;
+    synchronized boolean hasMemoryPressure() {
+        return reservedBytes > pool.getLimit() * MEMORY_PRESSURE_SHARE;
     }
 }

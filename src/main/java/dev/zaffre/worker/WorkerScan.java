@@ -25,7 +25,8 @@ final class WorkerScan implements ScanStep {
     WorkerScan(TaskGroup group, IntFunction<ImageDescriptor> images, DataServices services, FragmentContext fragment) {
         List<PlanNode> steps = group.root().listSteps();
         JoinedScan scan = new JoinedScan((PlanNode.Scan) steps.getFirst());
-        // Joining every row of a split, not only those that pass the filters, pays only if the result stays cached.
+        // Joining every row of a split, not only those that pass the filters, is faster only if the result stays
+        // cached.
         long rowCount = group.splits().stream().mapToLong(Split::rowCount).sum();
         boolean fitsCache = rowCount * CACHED_BYTES_PER_ROW < services.joinIndexLimit();
         for (PlanNode step : steps.subList(1, fitsCache ? steps.size() : 1)) {

@@ -11,6 +11,7 @@ import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
@@ -197,7 +198,7 @@ class RecoveryTest {
     }
 
     private void waitUntilWorkersAreIdle() {
-        TestCluster.waitUntil(
+        Polling.waitUntil(
                 "workers hold no task and no query memory",
                 () -> cluster.sumMetric("zaffre_active_tasks") + cluster.sumMetric("zaffre_query_memory_bytes") == 0);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -93,7 +94,7 @@ class DifferentialTest {
                     .withFailMessage(
                             "With -Ddifferential.seed=%d and %s:%n%n%s", SEED, settings, String.join("\n\n", failures))
                     .isEmpty();
-            TestCluster.waitUntil(
+            Polling.waitUntil(
                     "all query memory is released", () -> cluster.sumMetric("zaffre_query_memory_bytes") == 0);
         }
     }

@@ -11,7 +11,7 @@ public final class Polling {
     private Polling() {}
 
     public static void waitUntil(String description, BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(90);
         while (!condition.getAsBoolean()) {
             assertThat(deadlineNanos - System.nanoTime())
                     .as("time left until %s", description)

@@ -54,7 +54,7 @@ public final class QueryRows {
     }
 
     public static void waitUntilSpooled(Query query) {
-        TestCluster.waitUntil("the query is spooled", () -> fetchStatus(query).state() == QueryStatus.State.SPOOLED);
+        Polling.waitUntil("the query is spooled", () -> fetchStatus(query).state() == QueryStatus.State.SPOOLED);
     }
 
     public static void assertFailure(ErrorCode expectedCode, ThrowingCallable request) {

@@ -12,14 +12,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** A coordinator, workers and a lookup simulator in this process, on real sockets. */
@@ -27,7 +24,6 @@ public final class TestCluster implements AutoCloseable {
     public static final String COORDINATOR = "coordinator-0";
 
     private static final String SIMULATOR = "lookup-simulator-0";
-    private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     private final Path stateDirectory;
     private final Map<String, String> settings = new HashMap<>(Map.of("node.cpu_count", "2", "node.memory", "2GB"));
@@ -67,16 +63,6 @@ public final class TestCluster implements AutoCloseable {
         workerDirectories.keySet().forEach(cluster::createWorker);
         cluster.nodes.keySet().forEach(cluster::waitUntilHealthy);
         return cluster;
-    }
-
-    public static void waitUntil(String description, BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() > deadlineNanos) {
-                throw new AssertionError("Timed out waiting until " + description);
-            }
-            LockSupport.parkNanos(10_000_000);
-        }
     }
 
     public String getUrl() {
@@ -138,7 +124,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private void waitUntilHealthy(String nodeId) {
-        waitUntil(nodeId + " is healthy", () -> {
+        Polling.waitUntil(nodeId + " is healthy", () -> {
             try {
                 return !NodeEndpoints.fetchText(nodes.get(nodeId).getHttpUrl() + "/health")
                         .isEmpty();

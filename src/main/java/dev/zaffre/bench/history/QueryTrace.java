@@ -1,6 +1,5 @@
 package dev.zaffre.bench.history;
 
-import dev.zaffre.bench.history.Request.Accepted;
 import dev.zaffre.bench.history.Request.Failure;
 import dev.zaffre.bench.history.Request.Rows;
 import dev.zaffre.bench.history.Request.Status;
@@ -33,10 +32,6 @@ public record QueryTrace(
     public Interval getLifetime() {
         return new Interval(
                 requests.getFirst().time().startMs(), requests.getLast().time().endMs());
-    }
-
-    public boolean isAdmitted() {
-        return requests.getFirst().response() instanceof Accepted;
     }
 
     public boolean isRefused() {

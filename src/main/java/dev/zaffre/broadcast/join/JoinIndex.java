@@ -125,7 +125,7 @@ public final class JoinIndex implements AutoCloseable {
             return new Vector(values.type(), values.values(), nulls, values.dictionary());
         }
 
-        /** Row 0, which is always readable, stands in for a missing match. */
+        /** Row 0, which is always readable, is the placeholder for a missing match. */
         private static void copyRows(Buffer imageRows, int rowCount, int[] rows) {
             for (int row = 0; row < rowCount; row++) {
                 rows[row] = Math.max(0, (int) imageRows.getLong(row));

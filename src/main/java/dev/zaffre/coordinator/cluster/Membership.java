@@ -94,7 +94,7 @@ public final class Membership {
         if (session == null || !session.getConnection().equals(connection)) {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "This connection has not joined the coordinator");
         }
-        session.setCrowded(heartbeat.crowded());
+        session.setMemoryPressure(heartbeat.memoryPressure());
         return Empty.INSTANCE;
     }
 }

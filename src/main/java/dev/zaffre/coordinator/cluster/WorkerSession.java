@@ -22,7 +22,7 @@ public final class WorkerSession {
     private long recentDelayNanos;
     private volatile long avoidedUntilNanos = System.nanoTime();
     private volatile boolean suspect;
-    private volatile boolean crowded;
+    private volatile boolean memoryPressure;
 
     WorkerSession(Connection connection, Join join, Predicate<String> isDrained) {
         this.isDrained = isDrained;
@@ -48,7 +48,7 @@ public final class WorkerSession {
 
     /** Returns how many tasks of one fragment are useful on this worker now. */
     public int getParallelism() {
-        return crowded ? 1 : join.threadCount();
+        return memoryPressure ? 1 : join.threadCount();
     }
 
     /** Returns whether the worker should get work that another could do. */
@@ -79,8 +79,8 @@ public final class WorkerSession {
         return suspect || !connection.isOpen();
     }
 
-    void setCrowded(boolean isCrowded) {
-        crowded = isCrowded;
+    void setMemoryPressure(boolean hasPressure) {
+        memoryPressure = hasPressure;
     }
 
     /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected. */

@@ -24,7 +24,7 @@ final class AttemptRunner {
      * What an attempt runs.
      *
      * @param small whether it may use the memory that workers keep from large queries
-     * @param canMove whether to give up on a silent worker now, instead of waiting until it is dropped
+     * @param canMove whether to abandon a silent worker now, instead of waiting until it is dropped
      */
     record Request(
             TaskLayout layout,

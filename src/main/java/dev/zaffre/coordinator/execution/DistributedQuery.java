@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.execution;
 
+import static dev.zaffre.common.Units.toMillis;
+
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.PreparedQuery;
@@ -85,9 +87,5 @@ final class DistributedQuery implements PreparedQuery {
             writer.fail(failure);
         }
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
-    }
-
-    private static double toMillis(long nanos) {
-        return Math.round(nanos / 1e3) / 1e3;
     }
 }

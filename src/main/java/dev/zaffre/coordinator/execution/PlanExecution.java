@@ -29,7 +29,7 @@ final class PlanExecution implements FileLocations {
     private static final long SMALL_QUERY_ROW_COUNT = 5_000_000;
     /** A larger result may hold its workers' memory for as long as its client likes, so its query is never small. */
     private static final long SMALL_RESULT_ROW_COUNT = 100_000;
-    /** A suspended query goes on after this time even without a fetch, because its client may wait for SPOOLED. */
+    /** A suspended query resumes after this time even without a fetch, because its client may wait for SPOOLED. */
     private static final Duration MAX_SUSPENSION = Duration.ofSeconds(30);
 
     private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(50);

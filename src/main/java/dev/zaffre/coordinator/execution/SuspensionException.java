@@ -3,7 +3,7 @@ package dev.zaffre.coordinator.execution;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 
-/** Ends an attempt that waits for an idle client, so that other queries get its memory. A later attempt goes on. */
+/** Ends an attempt that waits for an idle client, so that other queries get its memory. A later attempt resumes it. */
 final class SuspensionException extends ZaffreException {
     SuspensionException() {
         super(ErrorCode.BUSY, "The query is suspended because its client is idle and worker memory is exhausted");

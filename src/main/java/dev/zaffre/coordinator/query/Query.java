@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.query;
 
+import static dev.zaffre.common.Units.toMillis;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.zaffre.columnar.Column;
@@ -228,9 +230,5 @@ public final class Query {
                         status.rowCount(),
                         status.byteCount(),
                         sqlSummary);
-    }
-
-    private static double toMillis(long nanos) {
-        return TimeUnit.NANOSECONDS.toMicros(nanos) / 1000.0;
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** An aggregation that may emit a group several times: it flushes its table when memory is short or growth does not pay. */
+/** An aggregation that may emit a group several times: it flushes its table when memory is short or growth is ineffective. */
 final class PartialAggregateOperator implements Operator {
     private static final long SEED = -1;
 

@@ -1,7 +1,7 @@
 package dev.zaffre.execution.aggregate;
 
 /**
- * Decides whether a partial aggregation pays. When a table is about to outgrow the cache, the share of recent rows that
+ * Decides whether a partial aggregation is effective. When a table is about to outgrow the cache, the share of recent rows that
  * hit an existing group tells whether to let it grow, to flush it, or to stop grouping for a while.
  */
 final class ReductionPolicy {

@@ -20,7 +20,7 @@ final class RowSorter implements RowCursor {
     static final int BYTES_PER_ROW = 2 * SortEntries.ENTRY_SIZE;
 
     private static final int WORD_BIT_COUNT = 63;
-    /** Fewer free bits than this do not repay another pass over the rows. */
+    /** Fewer free bits than this do not amortize another pass over the rows. */
     private static final int MIN_FREE_BIT_COUNT = 6;
 
     private static final int MAX_INSERTION_SORT_COUNT = 24;

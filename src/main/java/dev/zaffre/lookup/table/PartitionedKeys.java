@@ -115,7 +115,8 @@ public final class PartitionedKeys {
         }
         for (int row = 0; row < rowCount; row++) {
             int isNull = nulls.getByte(row);
-            partitions[row] = (byte) (((hashes[row] >>> PARTITION_SHIFT) & (isNull - 1)) + isNull * PARTITION_COUNT);
+            partitions[row] =
+                    (byte) (((int) (hashes[row] >>> PARTITION_SHIFT) & (isNull - 1)) + isNull * PARTITION_COUNT);
         }
     }
 

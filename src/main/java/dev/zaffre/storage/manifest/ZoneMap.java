@@ -6,6 +6,7 @@ import dev.zaffre.storage.parquet.ChunkStatistics;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,7 @@ final class ZoneMap {
         return bits;
     }
 
-    private void addBound(@Nullable String text, TreeSet<Object> distinctBounds) {
+    private void addBound(@Nullable String text, Set<Object> distinctBounds) {
         Object value = new Literal(boundType, text).getValue();
         if (value != null) {
             distinctBounds.add(value);

@@ -237,7 +237,7 @@ final class WordReaders {
                 throw new IndexOutOfBoundsException("a string has the invalid range " + start + " to " + end);
             }
             words[2 * index] = address + start;
-            words[2 * index + 1] = end - start;
+            words[2 * index + 1] = (long) end - start;
         }
     }
 

@@ -189,7 +189,7 @@ public final class Reconciler {
         for (FileCopy copy : copies.values()) {
             try {
                 copyFile(copy);
-                // Each report lists every file, so reports become rarer as the copying goes on.
+                // Each report lists every file, so reports become rarer as the copying proceeds.
                 if (Integer.bitCount(++copiedCount) == 1) {
                     reporter.reportToAll();
                 }
