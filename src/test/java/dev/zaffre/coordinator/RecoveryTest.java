@@ -100,7 +100,7 @@ class RecoveryTest {
         startCluster(Map.of("lookup_simulator.latency", "1s"));
         String sql = "SELECT s.sale_id, c.segment FROM sales s LEFT JOIN customer_profile c USING (customer_id)";
         try (Query query = client.submit(QueryRequest.of(sql))) {
-            TestCluster.waitUntil("tasks wait for the store", () -> cluster.sumMetric("zaffre_active_tasks") >= 3);
+            Polling.waitUntil("tasks wait for the store", () -> cluster.sumMetric("zaffre_active_tasks") >= 3);
             cluster.stopNode("worker-1");
 
             List<String> rows = new ArrayList<>();
