@@ -2,6 +2,7 @@ package dev.zaffre.bench.audit;
 
 import dev.zaffre.bench.audit.Violation.Guarantee;
 import dev.zaffre.bench.history.Fault;
+import dev.zaffre.bench.history.Fault.Kind;
 import dev.zaffre.bench.history.Fault.Target;
 import dev.zaffre.bench.history.History;
 import dev.zaffre.bench.history.Interval;
@@ -54,13 +55,15 @@ record FailureCheck(History history) {
 
     /** The workload has no ties and no floating-point sums, so the loss of a replica permits no error at all. */
     private boolean permitsError(Fault fault, QueryTrace trace, Request request) {
+        if (fault.kind() == Kind.FULL_DISK || fault.kind() == Kind.PACKET_LOSS) {
+            return false;
+        }
         boolean hitsCoordinator = history.hitsCoordinator(fault, trace);
-        boolean canStopExecution = !wasSpooled(trace, request)
-                && request.time().endMs()
-                        <= fault.time().extendBy(RECOVERY_LIMIT).endMs();
+        long recoveredMs = fault.time().extendBy(RECOVERY_LIMIT).endMs();
+        boolean canStopExecution = !wasSpooled(trace, request) && request.time().endMs() <= recoveredMs;
         boolean isOutage = hitsCoordinator || fault.target() == Target.OUTAGE;
         return switch (((Failure) request.response()).code()) {
-            case Failure.CONNECTION_FAILED -> hitsCoordinator;
+            case Failure.CONNECTION_FAILED -> hitsCoordinator && request.time().startMs() <= recoveredMs;
             case "QUERY_NOT_FOUND" -> hitsCoordinator && fault.kind().endsProcess();
             case "DATA_UNAVAILABLE", "WORKER_LOST" -> canStopExecution && isOutage;
             case "LOOKUP_FAILED" -> canStopExecution && (isOutage || fault.target() == Target.SIMULATOR);

@@ -93,6 +93,7 @@ class HistoryCheckerTest {
         "KILL, COORDINATOR, coordinator-0, QUERY_NOT_FOUND, ",
         "KILL, COORDINATOR, http://127.0.0.1:1, CONNECTION_FAILED, ",
         "KILL, COORDINATOR, coordinator-1, QUERY_NOT_FOUND, RECOVERY",
+        "FULL_DISK, COORDINATOR, coordinator-0, CONNECTION_FAILED, RECOVERY",
         "PAUSE, COORDINATOR, coordinator-0, QUERY_NOT_FOUND, RECOVERY"
     })
     void anErrorNeedsAFaultThatPermitsIt(
