@@ -20,3 +20,12 @@ SELECT * FROM totals WHERE total = (SELECT max(total) FROM totals);
 
 -- error: INVALID_VALUE
 SELECT (SELECT id FROM regions) FROM singleton;
+
+-- The references to a WITH query agree.
+WITH some_rows AS (SELECT id, k FROM facts ORDER BY flag LIMIT 40)
+SELECT count(*) FROM some_rows a JOIN some_rows b ON a.id = b.id WHERE a.id IN (SELECT id FROM some_rows);
+
+-- NOT IN over a filtered lookup table needs a scan only for NULL.
+SELECT id FROM orders WHERE k IS NOT NULL AND k NOT IN (SELECT id FROM profiles WHERE flag);
+-- error: UNSUPPORTED
+SELECT id FROM orders WHERE nullif(id, id) NOT IN (SELECT id FROM profiles WHERE flag);

@@ -21,8 +21,8 @@ public record AggregateCall(Function function, int argumentIndex, Type type) {
         MIN,
         MAX,
         ANY_VALUE,
-        /** The group's only input, NULL or not; a second row is INVALID_VALUE. It has no partial form. */
-        SINGLE_VALUE;
+        /** The {@code PowerSums} of DOUBLE values or of other such results, as a VARBINARY that is never NULL. */
+        POWER_SUMS;
 
         public Function getMergeFunction() {
             return this == COUNT_ROWS || this == COUNT ? SUM_OR_ZERO : this;

@@ -115,5 +115,12 @@ public enum ScalarFunction {
     /** (TIMESTAMP, integer). */
     ADD_MICROSECONDS,
     /** (DATE, DATE) in days, or (TIMESTAMP, TIMESTAMP) in microseconds: the first minus the second. */
-    TIME_DIFFERENCE
+    TIME_DIFFERENCE,
+
+    /** (result of POWER_SUMS): the sum of the values, rounded once. */
+    PRECISE_SUM,
+    /** (result of POWER_SUMS, DOUBLE count of the values): the sum of their squared deviations from the mean. */
+    SQUARED_DEVIATION_SUM,
+    /** (error code literal, message literal): fails if any row evaluates it. */
+    RAISE
 }

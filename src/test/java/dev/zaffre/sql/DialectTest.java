@@ -38,6 +38,17 @@ class DialectTest {
             DATE '2024-03-01' - '2024-02-01'           @ INTEGER        @ 29
             extract(epoch FROM TIMESTAMP '2024-01-01 00:00:01.5' - DATE '2024-01-01') @ DECIMAL(19,6) @ 1.500000
             DATE '2024-01-02' >= '2024-01-01'::date    @ BOOLEAN        @ true
+            extract(second FROM TIMESTAMP '2024-01-01 00:07:01.25') @ DECIMAL(8,6) @ 1.250000
+            date_part('milliseconds', TIMESTAMP '2024-01-01 00:07:01.0005') @ DECIMAL(8,3) @ 1000.500
+            extract(epoch FROM TIMESTAMP '1969-12-31 23:59:59.75') @ DECIMAL(19,6) @ -0.250000
+            extract(hour FROM TIMESTAMP '2024-01-03 05:30' - '2024-01-01') @ BIGINT @ 5
+            TIMESTAMP '2024-02-01' - DATE '2024-01-01' > INTERVAL '1 month' @ BOOLEAN @ true
+            make_date(2024, 2, 9)                      @ DATE           @ 2024-02-09
+            to_timestamp(86400.5)                      @ TIMESTAMP      @ 1970-01-02T00:00:00.500
+            1 - 2 * -abs(3) ^ 2::double precision      @ DOUBLE         @ -17.0
+            5 - CASE WHEN TRUE THEN 2 END ^ (1 + 2) ^ 2 @ DOUBLE        @ -59.0
+            'a' || 'B' ~* '^ab$' AND 'a' !~ 'A' AND 'ab' !~~* 'B%' @ BOOLEAN @ true
+            2 = ANY (ARRAY[1, 2]) AND 2 <> ALL (ARRAY[3]) @ BOOLEAN     @ true
             1 NOT IN (2, NULL)                         @ BOOLEAN        @
             CASE WHEN FALSE THEN 1 / 0 ELSE 5 END      @ INTEGER        @ 5
             """)

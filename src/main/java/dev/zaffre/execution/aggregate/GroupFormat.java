@@ -91,7 +91,8 @@ final class GroupFormat {
             case MIN -> new SelectingAccumulator(call, -1, fields, memory);
             case MAX -> new SelectingAccumulator(call, 1, fields, memory);
             case ANY_VALUE -> new SelectingAccumulator(call, 0, fields, memory);
-            case SINGLE_VALUE -> new SingleValueAccumulator(call, fields);
+            case POWER_SUMS ->
+                new PowerSumsAccumulator(call, aggregation.inputTypes().get(call.argumentIndex()), fields, memory);
         };
     }
 }

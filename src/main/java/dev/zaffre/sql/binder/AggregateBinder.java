@@ -150,13 +150,24 @@ final class AggregateBinder {
             return accumulate(COUNT, Type.BIGINT);
         }
 
-        ColumnReference sum() {
+        Expression sum() {
             Type type = value.type();
             if (Types.isApproximate(type)) {
-                return accumulate(SUM, Type.DOUBLE);
+                return context.isRepeated(node) ? sumRepeatably() : accumulate(SUM, Type.DOUBLE);
             }
             boolean isNarrow = type.isInteger() && !type.equals(Type.BIGINT);
             return accumulate(SUM, isNarrow ? Type.BIGINT : Type.decimal(Type.MAX_PRECISION, type.scale()));
+        }
+
+        /** Returns a sum whose rounding does not depend on the order of the rows. */
+        Expression sumRepeatably() {
+            return choose(
+                    test(ScalarFunction.GREATER_THAN, count(), toLiteral(0)),
+                    call(ScalarFunction.PRECISE_SUM, Type.DOUBLE, sumPowers()));
+        }
+
+        ColumnReference sumPowers() {
+            return map(number -> cast(number, Type.DOUBLE)).accumulate(Function.POWER_SUMS, Type.VARBINARY);
         }
 
         ColumnReference accumulate(Function primitive, Type type) {
@@ -185,22 +196,36 @@ final class AggregateBinder {
         Type type = number.value.type();
         boolean isExact =
                 Types.isExact(type) && Types.countIntegerDigits(type) + type.scale() <= MAX_EXACT_VARIANCE_DIGITS;
-        Type sumType = isExact ? Type.decimal(MAX_EXACT_VARIANCE_DIGITS, type.scale()) : Type.DOUBLE;
-        Input argument = number.map(value -> cast(value, sumType));
-        Expression count = cast(argument.count(), isExact ? Type.BIGINT : Type.DOUBLE);
-        Expression squareSum = argument.map(value -> multiply(value, value)).sum();
-        Expression spread =
-                Operators.bind("-", List.of(multiply(count, squareSum), multiply(argument.sum(), argument.sum())));
-        Expression freedom =
-                cast(Operators.bind("-", List.of(count, toLiteral(name.endsWith("_pop") ? 0 : 1))), Type.DOUBLE);
+        Input argument = number.map(
+                value -> cast(value, isExact ? Type.decimal(MAX_EXACT_VARIANCE_DIGITS, type.scale()) : Type.DOUBLE));
+        Expression divisor = Operators.bind("-", List.of(argument.count(), toLiteral(name.endsWith("_pop") ? 0 : 1)));
         Expression variance = Operators.bind(
-                "/",
-                List.of(
-                        Functions.bind("greatest", List.of(cast(spread, Type.DOUBLE), toLiteral(0))),
-                        multiply(count, freedom)));
+                "/", List.of(isExact ? sumExactDeviations(argument) : sumApproximateDeviations(argument), divisor));
         return choose(
-                Operators.bind(">", List.of(freedom, toLiteral(0))),
+                Operators.bind(">", List.of(divisor, toLiteral(0))),
                 name.startsWith("stddev") ? Functions.bind("sqrt", List.of(variance)) : variance);
+    }
+
+    /** Returns the sum of the squared deviations from the mean, as a DOUBLE. */
+    private static Expression sumExactDeviations(Input argument) {
+        Expression squareSum = argument.map(value -> multiply(value, value)).sum();
+        Expression spread = Operators.bind(
+                "-", List.of(multiply(argument.count(), squareSum), multiply(argument.sum(), argument.sum())));
+        return Operators.bind("/", List.of(cast(spread, Type.DOUBLE), argument.count()));
+    }
+
+    /** As {@link #sumExactDeviations}, and exactly 0 for equal finite values. */
+    private static Expression sumApproximateDeviations(Input argument) {
+        Expression minimum = argument.accumulate(MIN, Type.DOUBLE);
+        Expression maximum = argument.accumulate(MAX, Type.DOUBLE);
+        return choose(
+                test(ScalarFunction.EQUAL, minimum, maximum),
+                call(ScalarFunction.SUBTRACT, Type.DOUBLE, maximum, minimum),
+                call(
+                        ScalarFunction.SQUARED_DEVIATION_SUM,
+                        Type.DOUBLE,
+                        argument.sumPowers(),
+                        cast(argument.count(), Type.DOUBLE)));
     }
 
     private static Expression multiply(Expression left, Expression right) {

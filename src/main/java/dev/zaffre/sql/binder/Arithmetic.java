@@ -40,6 +40,12 @@ final class Arithmetic {
         return Types.createDecimal(integerDigitCount, Math.max(MIN_QUOTIENT_SCALE, dividendScale));
     }
 
+    /** Returns the decimal of {@code type} whose unscaled value is {@code integer}. */
+    static Expression shiftPoint(Expression integer, Type type) {
+        Literal unit = Literal.of(Type.decimal(type.scale(), type.scale()), BigDecimal.ONE.movePointLeft(type.scale()));
+        return call(ScalarFunction.MULTIPLY, type, integer, unit);
+    }
+
     /** Binds ROUND or TRUNCATE. A constant {@code digitCount} becomes the scale of a decimal result. */
     static Expression bindRounding(ScalarFunction function, Expression number, Expression digitCount) {
         Type type = number.type();
@@ -100,7 +106,8 @@ final class Arithmetic {
             return call(ScalarFunction.TIME_DIFFERENCE, Type.INTEGER, first, second);
         }
         if (subtracts && Types.isTemporal(first.type()) && Types.isTemporal(second.type())) {
-            throw unsupported("A difference of timestamps is supported only as EXTRACT(EPOCH FROM a - b)");
+            throw unsupported(
+                    "A difference of timestamps is supported only in EXTRACT and in a comparison with an interval");
         }
         throw invalid(
                 "Cannot " + operator.name().toLowerCase(Locale.ROOT) + " " + first.type() + " and " + second.type());

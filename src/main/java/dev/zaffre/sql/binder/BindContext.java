@@ -7,13 +7,16 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.parser.ParsedQuery;
 import dev.zaffre.sql.parser.RewrittenSql;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one query share. */
@@ -24,10 +27,12 @@ final class BindContext {
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
 
+    private final Set<RelNode> repeatedNodes;
     private @Nullable LocalDateTime startTime;
 
-    BindContext(RewrittenSql source, ColumnRegistry columns, UniqueKeys uniqueKeys) {
-        this.source = source;
+    BindContext(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
+        this.source = query.source();
+        this.repeatedNodes = query.repeatedNodes();
         this.columns = columns;
         this.uniqueKeys = uniqueKeys;
     }
@@ -38,6 +43,11 @@ final class BindContext {
             startTime = LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MICROS);
         }
         return Literal.of(Type.TIMESTAMP, startTime);
+    }
+
+    /** Returns whether {@code node} has copies in the query that must give the same rows. */
+    boolean isRepeated(RelNode node) {
+        return repeatedNodes.contains(node);
     }
 
     boolean hasReadClock() {

@@ -17,7 +17,6 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
-import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
 import java.util.ArrayList;
@@ -117,19 +116,9 @@ final class Decorrelator {
     /** Removes the choices that could make two evaluations of {@code relation} differ. */
     private Relation makeRepeatable(Relation relation) {
         Relation copy = Relations.mapInputs(relation, this::makeRepeatable);
-        if (!(copy instanceof Sort sort) || !sort.dropsRows()) {
-            return copy;
-        }
-        BitSet unorderedIds =
-                Relations.subtract(Relations.findOutputs(sort), Relations.findIds(Relations.listExpressions(sort)));
-        List<OrderKey> tieBreakers = columns.list(unorderedIds).stream()
-                .filter(column -> {
-                    ColumnRegistry.Origin origin = columns.findOrigin(column);
-                    return origin == null || origin.column().type() != null;
-                })
-                .map(column -> new OrderKey(column, false, false))
-                .toList();
-        return new Sort(sort.input(), concatenate(sort.order(), tieBreakers), sort.offset(), sort.limit());
+        return copy instanceof Sort sort
+                ? Relations.breakTies(sort, columns.list(Relations.findOutputs(sort)), columns)
+                : copy;
     }
 
     private Separated pullUp(Relation relation) {

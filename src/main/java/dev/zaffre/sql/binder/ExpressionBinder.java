@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.not;
 import static dev.zaffre.sql.logical.Scalars.or;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.invalid;
 import static dev.zaffre.sql.logical.SqlErrors.unsupported;
 import static java.util.Objects.requireNonNull;
@@ -14,7 +13,6 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
@@ -129,10 +127,14 @@ final class ExpressionBinder {
         if (operands.size() == 2 && name.matches("[+-]") && operands.stream().anyMatch(ExpressionBinder::isInterval)) {
             return prepareIntervalArithmetic(name, operands);
         }
-        if (name.matches("extract|date_part") && operands.size() == 2 && hasName(operands.getLast(), "-")) {
+        if (name.matches("extract|date_part") && operands.size() == 2 && isDifference(operands.getLast())) {
             return prepareFieldOfDifference(name, operands);
         }
-        List<Expression> values = bindAll(operands);
+        boolean comparesDurations = (Operators.isComparison(name) || name.contains("between"))
+                && operands.stream().anyMatch(ExpressionBinder::isInterval)
+                && operands.stream().allMatch(operand -> isInterval(operand) || isDifference(operand));
+        List<Expression> values =
+                comparesDurations ? operands.stream().map(this::bindDuration).toList() : bindAll(operands);
         suggestParameterTypes(operands, index -> ParameterTypes.deriveType(name, values, index));
         return () -> switch (name) {
             case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
@@ -180,21 +182,27 @@ final class ExpressionBinder {
     }
 
     private Supplier<Expression> prepareFieldOfDifference(String name, List<RexNode> operands) {
-        List<RexNode> terms = getOperands(operands.getLast());
         Expression field = bind(operands.getFirst());
-        if (field.equals(toLiteral("epoch")) && terms.stream().noneMatch(ExpressionBinder::isInterval)) {
-            List<Expression> times = bindAll(terms);
-            if (times.size() == 2 && times.stream().allMatch(time -> Types.isTemporal(time.type()))) {
-                Expression microseconds = call(
-                        ScalarFunction.TIME_DIFFERENCE,
-                        Type.BIGINT,
-                        cast(times.getFirst(), Type.TIMESTAMP),
-                        cast(times.getLast(), Type.TIMESTAMP));
-                return () -> call(ScalarFunction.DIVIDE, Type.decimal(19, 6), microseconds, toLiteral(1_000_000));
-            }
+        List<Expression> terms = bindAll(getOperands(operands.getLast()));
+        if (terms.stream().allMatch(term -> Types.isTemporal(term.type()) || Coercions.isUntyped(term))) {
+            return () -> Interval.subtract(terms.getFirst(), terms.getLast())
+                    .extractField(Functions.requireConstantText(field, "A date or time field"));
         }
-        Expression time = bind(operands.getLast());
-        return () -> Functions.bind(name, List.of(field, time));
+        return () -> Functions.bind(name, List.of(field, Operators.bind("-", terms)));
+    }
+
+    /** Returns the microseconds of an interval or of a difference of timestamps. */
+    private Expression bindDuration(RexNode node) {
+        if (!isDifference(node)) {
+            return bindInterval(node).toMicroseconds();
+        }
+        List<Expression> times = bindAll(getOperands(node));
+        return Interval.subtract(times.getFirst(), times.getLast()).toMicroseconds();
+    }
+
+    private static boolean isDifference(RexNode node) {
+        List<RexNode> terms = getOperands(node);
+        return hasName(node, "-") && terms.size() == 2 && terms.stream().noneMatch(ExpressionBinder::isInterval);
     }
 
     private static boolean isInterval(RexNode node) {

@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 /** The scalar functions that SQL can call by name. */
 final class Functions {
     private static final int ANY_COUNT = Integer.MAX_VALUE;
+    private static final Literal EPOCH = Literal.of(Type.TIMESTAMP, LocalDate.EPOCH.atStartOfDay());
     private static final Literal SPACE = toLiteral(" ");
     private static final Literal EMPTY = toLiteral("");
 
@@ -145,16 +146,58 @@ final class Functions {
     }
 
     private static void defineTimeFunctions() {
-        define("extract date_part", 2, 2, arguments -> callWithUnit(ScalarFunction.EXTRACT, arguments));
+        define("extract date_part", 2, 2, Functions::bindExtract);
         define(
                 "date_trunc",
                 2,
                 2,
                 arguments -> cast(callWithUnit(ScalarFunction.DATE_TRUNC, arguments), Type.TIMESTAMP));
+        define("make_date", 3, 3, Functions::bindMakeDate);
+        define(
+                "to_timestamp",
+                1,
+                1,
+                arguments -> call(
+                        ScalarFunction.ADD_MICROSECONDS,
+                        Type.TIMESTAMP,
+                        EPOCH,
+                        cast(Operators.bind("*", List.of(arguments.getFirst(), toLiteral(1_000_000))), BIGINT)));
         define("date", 1, 1, arguments -> cast(requireTime(arguments.getFirst()), Type.DATE));
         for (String field : List.of("year", "quarter", "month", "week", "day", "hour", "minute", "second")) {
-            define(field, 1, 1, arguments -> bind("extract", List.of(toLiteral(field), arguments.getFirst())));
+            define(
+                    field,
+                    1,
+                    1,
+                    arguments -> callWithUnit(ScalarFunction.EXTRACT, List.of(toLiteral(field), arguments.getFirst())));
         }
+    }
+
+    /** The seconds and milliseconds of a timestamp have a fraction. */
+    private static Expression bindExtract(List<Expression> arguments) {
+        Expression wholeUnits = callWithUnit(ScalarFunction.EXTRACT, arguments);
+        Expression time = requireTime(arguments.getLast());
+        if (time.type().equals(Type.DATE)) {
+            return wholeUnits;
+        }
+        Expression microseconds = call(ScalarFunction.EXTRACT, BIGINT, toLiteral("microsecond"), time);
+        return switch (requireConstantText(arguments.getFirst(), "A date or time field")
+                .toLowerCase(Locale.ROOT)) {
+            case "second", "seconds" -> Arithmetic.shiftPoint(microseconds, Type.decimal(8, 6));
+            case "millisecond", "milliseconds" -> Arithmetic.shiftPoint(microseconds, Type.decimal(8, 3));
+            case "epoch" -> Interval.subtract(time, EPOCH).toSeconds();
+            default -> wholeUnits;
+        };
+    }
+
+    /** Parses the date from its text, which rejects fields that are out of range. */
+    private static Expression bindMakeDate(List<Expression> arguments) {
+        List<Expression> fields = arguments.stream()
+                .map(field -> cast(Coercions.coerce(field, BIGINT), VARCHAR))
+                .toList();
+        Literal dash = toLiteral("-");
+        return cast(
+                call(ScalarFunction.CONCAT, VARCHAR, fields.get(0), dash, fields.get(1), dash, fields.get(2)),
+                Type.DATE);
     }
 
     private static Expression callWithUnit(ScalarFunction function, List<Expression> arguments) {
@@ -213,7 +256,7 @@ final class Functions {
         return parts.size() == 1 ? parts.getFirst() : call(ScalarFunction.CONCAT, VARCHAR, parts);
     }
 
-    private static String requireConstantText(Expression value, String description) {
+    static String requireConstantText(Expression value, String description) {
         if (value instanceof Literal literal && literal.getValue() instanceof String text) {
             return text;
         }

@@ -86,6 +86,56 @@ record Interval(Expression months, Expression days, Expression microseconds) {
         return toLiteral(value.longValue());
     }
 
+    /** Returns the time from {@code start} to {@code end}. */
+    static Interval subtract(Expression end, Expression start) {
+        return new Interval(
+                toLiteral(0),
+                toLiteral(0),
+                call(
+                        ScalarFunction.TIME_DIFFERENCE,
+                        Type.BIGINT,
+                        cast(Functions.requireTime(end), Type.TIMESTAMP),
+                        cast(Functions.requireTime(start), Type.TIMESTAMP)));
+    }
+
+    /** Returns the length by which intervals compare, in which a month has 30 days. */
+    Expression toMicroseconds() {
+        if (isZero(months) && isZero(days)) {
+            return microseconds;
+        }
+        Expression dayCount = call(
+                ScalarFunction.ADD,
+                Type.BIGINT,
+                days,
+                call(ScalarFunction.MULTIPLY, Type.BIGINT, months, toLiteral(DAYS_PER_MONTH)));
+        return call(
+                ScalarFunction.ADD,
+                Type.BIGINT,
+                microseconds,
+                call(ScalarFunction.MULTIPLY, Type.BIGINT, dayCount, toLiteral(DAY)));
+    }
+
+    Expression toSeconds() {
+        return Arithmetic.shiftPoint(toMicroseconds(), Type.decimal(19, 6));
+    }
+
+    /** Returns a field of a result of {@link #subtract}, in which 24 hours are a day. */
+    Expression extractField(String field) {
+        return switch (field.toLowerCase(Locale.ROOT).replaceFirst("s$", "")) {
+            case "epoch" -> toSeconds();
+            case "day" -> call(ScalarFunction.DIVIDE, Type.BIGINT, microseconds, toLiteral(DAY));
+            case "hour" -> countUnits(3_600 * SECOND, DAY);
+            case "minute" -> countUnits(60 * SECOND, 3_600 * SECOND);
+            case "second" -> Arithmetic.shiftPoint(countUnits(1, 60 * SECOND), Type.decimal(8, 6));
+            default -> throw unsupported("The field '" + field + "' of a difference of timestamps is not supported");
+        };
+    }
+
+    private Expression countUnits(long unitMicroseconds, long periodMicroseconds) {
+        Expression remainder = call(ScalarFunction.MODULO, Type.BIGINT, microseconds, toLiteral(periodMicroseconds));
+        return call(ScalarFunction.DIVIDE, Type.BIGINT, remainder, toLiteral(unitMicroseconds));
+    }
+
     Interval add(Interval other) {
         return new Interval(
                 call(ScalarFunction.ADD, Type.BIGINT, months, other.months),

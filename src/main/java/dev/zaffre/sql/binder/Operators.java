@@ -77,6 +77,7 @@ final class Operators {
                         bindBetween(operands.get(0), operands.get(2), operands.get(1))));
             case "in" -> Coercions.compareWithList(operands.getFirst(), operands.subList(1, operands.size()));
             case "like", "ilike" -> bindLike(operands, name.equals("ilike"));
+            case "rlike" -> Functions.bind("regexp_like", operands);
             case "||" -> bindConcatenation(operands);
             case "case" -> bindCase(operands);
             default -> Functions.bind(name, operands);

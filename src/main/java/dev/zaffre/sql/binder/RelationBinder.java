@@ -60,7 +60,7 @@ public final class RelationBinder {
     }
 
     public static LogicalQuery bind(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
-        BindContext context = new BindContext(query.source(), columns, uniqueKeys);
+        BindContext context = new BindContext(query, columns, uniqueKeys);
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
         Relations.checkSize(root.relation());
         return new LogicalQuery(root.relation(), root.fields(), query.columnNames(), context.hasReadClock());
@@ -172,13 +172,13 @@ public final class RelationBinder {
             // A LIMIT on an ordered derived table is a top-N.
             order = inner.order();
         }
+        Sort bound = new Sort(
+                input.removeOrder().relation(),
+                order,
+                getRowCount(sort.offset, 0),
+                getRowCount(sort.fetch, Relation.UNLIMITED));
         return new BoundRelation(
-                new Sort(
-                        input.removeOrder().relation(),
-                        order,
-                        getRowCount(sort.offset, 0),
-                        getRowCount(sort.fetch, Relation.UNLIMITED)),
-                input.fields());
+                context.isRepeated(sort) ? Relations.breakTies(bound, input.fields(), columns) : bound, input.fields());
     }
 
     private static long getRowCount(@Nullable RexNode count, long defaultValue) {

@@ -7,6 +7,7 @@ import static dev.zaffre.sql.logical.Scalars.not;
 import static dev.zaffre.sql.logical.Scalars.test;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** An outer relation that is joined with a scalar subquery, and the subquery's value for each of its rows. */
 record ScalarSubquery(Relation relation, Expression value) {
@@ -44,11 +46,12 @@ record ScalarSubquery(Relation relation, Expression value) {
                             new Join(JoinKind.INNER, outer, new Extend(aggregate, Map.of(result, filtered)), List.of()),
                             result);
         }
-        Map<ColumnReference, Aggregation> singleValue =
-                Map.of(result, new Aggregation(AggregateCall.Function.SINGLE_VALUE, field));
         if (!decorrelator.isCorrelated(query)) {
-            return new ScalarSubquery(
-                    decorrelator.joinGlobalAggregate(new Aggregate(query, List.of(), singleValue)), result);
+            return joinSingleRow(
+                    columns,
+                    field,
+                    aggregations -> decorrelator.joinGlobalAggregate(
+                            new Aggregate(new Sort(query, List.of(), 0, 2), List.of(), aggregations)));
         }
         if (parts.base() instanceof Sort sort
                 && sort.offset() == 0
@@ -66,8 +69,29 @@ record ScalarSubquery(Relation relation, Expression value) {
                             join.withInputs(join.left(), new Extend(join.right(), Map.of(isPresent, TRUE))),
                             choose(isPresent, value));
         }
-        // Only the groups that an outer row refers to may raise the error of SINGLE_VALUE.
-        return new ScalarSubquery(decorrelator.joinGroups(decorrelator.bindToDomain(query), singleValue), result);
+        return joinSingleRow(
+                columns,
+                field,
+                aggregations -> decorrelator.joinGroups(decorrelator.bindToDomain(query), aggregations));
+    }
+
+    /** Counts the rows of the subquery, so that a second row is an error only for an outer row that reads the value. */
+    private static ScalarSubquery joinSingleRow(
+            ColumnRegistry columns,
+            ColumnReference field,
+            Function<Map<ColumnReference, Aggregation>, Relation> joinAggregations) {
+        ColumnReference rowCount = columns.create(Type.BIGINT);
+        ColumnReference value = columns.create(field);
+        Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
+        aggregations.put(rowCount, new Aggregation(AggregateCall.Function.COUNT_ROWS, null));
+        aggregations.put(value, new Aggregation(AggregateCall.Function.ANY_VALUE, field));
+        return new ScalarSubquery(
+                joinAggregations.apply(aggregations),
+                choose(
+                        test(ScalarFunction.GREATER_THAN, rowCount, Scalars.toLiteral(1)),
+                        Scalars.raise(
+                                value.type(), ErrorCode.INVALID_VALUE, "A scalar subquery returned more than one row"),
+                        value));
     }
 
     /** Evaluates ORDER BY with LIMIT 1 by keeping, for one key after the other, the rows that have its first value. */

@@ -10,8 +10,10 @@ import static dev.zaffre.sql.logical.SqlErrors.invalid;
 import static dev.zaffre.sql.logical.SqlErrors.unsupported;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
@@ -82,15 +84,23 @@ final class SubqueryBinder {
             return bindNullAwareMark(key, query);
         }
         Expression isTrue = bindExists(new Filter(query, Scalars.toConjuncts(comparison)));
-        boolean readsEveryKey = key != null
-                && lookup != null
-                && lookup.table().rowCount() > 0
-                && parts.conjuncts().isEmpty()
-                && parts.inline(key.right()).equals(lookup.findLookupKey());
-        Expression isUnknown = key != null && readsEveryKey
-                ? test(ScalarFunction.IS_NULL, key.left())
-                : bindExists(new Filter(query, Scalars.toConjuncts(test(ScalarFunction.IS_NULL, comparison))));
+        Expression isUnknown =
+                key != null && lookup != null && parts.inline(key.right()).equals(lookup.findLookupKey())
+                        ? testNullKey(key.left(), lookup, parts.conjuncts())
+                        : bindExists(new Filter(query, Scalars.toConjuncts(test(ScalarFunction.IS_NULL, comparison))));
         return or(List.of(isTrue, and(List.of(isUnknown, NULL_BOOLEAN))));
+    }
+
+    /** A comparison of NULL with the keys of a lookup table is unknown if any row passes {@code filters}, which takes a scan. */
+    private static Expression testNullKey(Expression value, Scan lookup, List<Expression> filters) {
+        Expression hasRows = filters.isEmpty()
+                ? Literal.of(Type.BOOLEAN, lookup.table().rowCount() > 0)
+                : Scalars.raise(
+                        Type.BOOLEAN,
+                        ErrorCode.UNSUPPORTED,
+                        "Comparing NULL with the filtered keys of the lookup table '"
+                                + lookup.table().name() + "' requires a scan. Exclude NULL or use EXISTS");
+        return Scalars.choose(test(ScalarFunction.IS_NULL, value), hasRows, Scalars.FALSE);
     }
 
     private Expression bindNullAwareMark(JoinKey key, Relation query) {

@@ -107,6 +107,21 @@ public final class Relations {
         });
     }
 
+    /** Returns {@code sort} with an order in which the rows that it keeps have the same {@code fields} in each evaluation. */
+    public static Sort breakTies(Sort sort, List<ColumnReference> fields, ColumnRegistry columns) {
+        if (!sort.dropsRows()) {
+            return sort;
+        }
+        List<OrderKey> tieBreakers = columns.list(subtract(findIds(fields), findIds(listExpressions(sort)))).stream()
+                .filter(column -> {
+                    ColumnRegistry.Origin origin = columns.findOrigin(column);
+                    return origin == null || origin.column().type() != null;
+                })
+                .map(column -> new OrderKey(column, false, false))
+                .toList();
+        return new Sort(sort.input(), concatenate(sort.order(), tieBreakers), sort.offset(), sort.limit());
+    }
+
     /** Returns the ids of the columns that {@code relation} offers. */
     public static BitSet findOutputs(Relation relation) {
         return switch (relation) {

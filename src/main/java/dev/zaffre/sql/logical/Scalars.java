@@ -6,6 +6,7 @@ import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.invalid;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -78,6 +79,11 @@ public final class Scalars {
 
     public static Expression choose(Expression condition, Expression value, Expression otherwise) {
         return call(ScalarFunction.CASE, value.type(), condition, value, otherwise);
+    }
+
+    /** Returns an expression of {@code type} that fails for any row that evaluates it. */
+    public static Expression raise(Type type, ErrorCode code, String message) {
+        return new Call(ScalarFunction.RAISE, List.of(toLiteral(code.name()), toLiteral(message)), type);
     }
 
     public static Literal toLiteral(long value) {

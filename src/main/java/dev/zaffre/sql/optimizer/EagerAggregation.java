@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.reads;
 import static dev.zaffre.sql.logical.Scalars.substitute;
 
-import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -46,10 +45,7 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
             return null;
         }
         JoinKey lookupKey = JoinKey.findLookupKey(join.right(), join.conditions());
-        if (lookupKey == null
-                || findColumns(lookupKey.left()).isEmpty()
-                || aggregate.aggregations().values().stream()
-                        .anyMatch(aggregation -> aggregation.function() == AggregateCall.Function.SINGLE_VALUE)) {
+        if (lookupKey == null || findColumns(lookupKey.left()).isEmpty()) {
             return null;
         }
         BitSet lookupIds = Relations.findOutputs(join.right());

@@ -25,7 +25,7 @@ final class DialectRewriter {
     private static final long MAX_ROW_COUNT = 1L << 62;
 
     private static final Set<String> OPERATORS =
-            Set.of("and or not is in like ilike between + - * / % || :: = <> != < <= > >=".split(" "));
+            Set.of("and or not is in like ilike between + - * / % || ~ :: = <> != < <= > >=".split(" "));
     private static final Set<String> LITERAL_TYPES =
             Set.of("date", "time", "timestamp", "timestamptz", "decimal", "numeric");
     private static final Pattern INTERVAL_UNIT =
@@ -135,7 +135,8 @@ final class DialectRewriter {
             case "!=" -> emit("<>", token);
             case ",", ".", "+", "-", "*", "/", "%", "||", "=", "<>", "<", "<=", ">", ">=" -> emit(token.text(), token);
             case ";" -> throw token.position().createError(ErrorCode.INVALID_SQL, "Only one statement is allowed");
-            case "[", "~", "^", "&", "|", "$" ->
+            case "~" -> emit("rlike", token);
+            case "[", "&", "|", "$" ->
                 throw token.position()
                         .createError(ErrorCode.UNSUPPORTED, "The symbol '" + token.text() + "' is not supported");
             default -> throw token.createSyntaxError();
@@ -145,9 +146,6 @@ final class DialectRewriter {
     private void rewriteWord(Token word) {
         Token previous = peek(-2);
         if (!previous.is(".") && (rewriteSeparator(word) || rewriteLiteral(word) || rewriteFunction(word))) {
-            return;
-        }
-        if (previous.is("as") && word.is("materialized") && peek(0).is("(")) {
             return;
         }
         if (!Keywords.isKeyword(previous, word, peek(0))) {
@@ -287,9 +285,6 @@ final class DialectRewriter {
                 throw peek(0).createSyntaxError();
             }
             index++;
-        }
-        if (peek(0).is("without") && peek(1).is("time") && peek(2).is("zone")) {
-            index += 3;
         }
         return new TypeName(name.text(), parameters);
     }

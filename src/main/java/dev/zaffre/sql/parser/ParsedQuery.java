@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.plan.TableSchema;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 
-/** A validated query as an untyped relational tree whose calls are {@link Operation}s. */
-public record ParsedQuery(RelRoot root, List<String> columnNames, RewrittenSql source) {
+/** A validated query as an untyped relational tree whose calls are {@link Operation}s.
+ *
+ * @param repeatedNodes the nodes of the WITH queries that have several references, each of which is a copy
+ */
+public record ParsedQuery(RelRoot root, Set<RelNode> repeatedNodes, List<String> columnNames, RewrittenSql source) {
     /** Returns the table that {@code scan} reads. Its fields are the table's columns. */
     public static TableSchema getTable(RelNode scan) {
         return requireNonNull(scan.getTable()).unwrapOrThrow(QueryParser.CatalogTable.class).schema;

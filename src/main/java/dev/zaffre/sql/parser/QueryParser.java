@@ -8,15 +8,18 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
 import org.apache.calcite.jdbc.CalciteSchema;
 import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeSystem;
 import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.schema.impl.AbstractSchema;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -31,6 +34,7 @@ import org.apache.calcite.sql.validate.SqlValidator;
  * grouping. Types and the meaning of expressions are left to the binder. Thread-safe.
  */
 public final class QueryParser {
+    private static final String SCHEMA_NAME = "public";
     private static final int CACHED_TREE_COUNT = 256;
     private static final int MAX_CACHED_LINE_COUNT = 1_024;
     private static final SqlParser.Config PARSER_CONFIG =
@@ -56,7 +60,7 @@ public final class QueryParser {
     }
 
     /** The result of Calcite, which binders only read. */
-    private record Tree(RelRoot root, List<String> columnNames) {}
+    private record Tree(RelRoot root, Set<RelNode> repeatedNodes, List<String> columnNames) {}
 
     /** Calcite takes most of the planning time, and queries that differ only in literals share its result. */
     private final LruCache<List<RewrittenSql.Line>, Tree> trees = new LruCache<>(CACHED_TREE_COUNT);
@@ -64,7 +68,8 @@ public final class QueryParser {
     private final CalciteSchema rootSchema = CalciteSchema.createRootSchema(false, false);
 
     public QueryParser(List<TableSchema> tables) {
-        tables.forEach(table -> rootSchema.add(table.name(), new CatalogTable(table)));
+        CalciteSchema schema = rootSchema.add(SCHEMA_NAME, new AbstractSchema());
+        tables.forEach(table -> schema.add(table.name(), new CatalogTable(table)));
     }
 
     /** Throws DATA_CORRUPT if the files of {@code table} could not be imported. */
@@ -77,7 +82,7 @@ public final class QueryParser {
 
     /** Returns the query that {@code tokens} spell, or throws INVALID_SQL or UNSUPPORTED. */
     public ParsedQuery parse(List<Token> tokens, Parameters parameters) {
-        RewrittenSql source = DialectRewriter.rewrite(tokens, parameters);
+        RewrittenSql source = DialectRewriter.rewrite(Desugarer.desugar(tokens), parameters);
         Tree tree = trees.find(source.lines());
         if (tree == null) {
             tree = convert(source);
@@ -85,18 +90,18 @@ public final class QueryParser {
                 trees.put(source.lines(), tree);
             }
         }
-        return new ParsedQuery(tree.root(), tree.columnNames(), source);
+        return new ParsedQuery(tree.root(), tree.repeatedNodes(), tree.columnNames(), source);
     }
 
     private Tree convert(RewrittenSql source) {
         ColumnNames columnNames = new ColumnNames();
         CalciteCatalogReader catalogReader = new CalciteCatalogReader(
-                rootSchema, List.of(), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
+                rootSchema, List.of(SCHEMA_NAME), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
         SqlValidator validator = new NameValidator(catalogReader, source, columnNames);
         try {
             SqlNode query = validator.validate(new QueryNormalizer(source, columnNames).normalize(parseText(source)));
-            return new Tree(
-                    new RelationConverter(validator, catalogReader).convert(query), columnNames.listNames(query));
+            RelationConverter converter = new RelationConverter(validator, catalogReader);
+            return new Tree(converter.convert(query), converter.getRepeatedNodes(), columnNames.listNames(query));
         } catch (CalciteContextException e) {
             throw source.getToken(e.getPosLine())
                     .position()

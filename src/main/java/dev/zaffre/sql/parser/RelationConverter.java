@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.plan.RelOptCluster;
@@ -58,6 +59,8 @@ final class RelationConverter extends SqlToRelConverter {
 
     private final Deque<OuterBlock> outerBlocks = new ArrayDeque<>();
     private final Set<Blackboard> aggregatedBlocks = new HashSet<>();
+    private final IdentityHashMap<SqlNode, RelNode> firstCopies = new IdentityHashMap<>();
+    private final Set<RelNode> repeatedNodes = new HashSet<>();
     private int parameterCount;
     private int subqueryCount;
     private int queryBlockCount;
@@ -85,7 +88,24 @@ final class RelationConverter extends SqlToRelConverter {
             throw new ZaffreException(
                     ErrorCode.INVALID_SQL, "The query expands to more than " + MAX_QUERY_BLOCK_COUNT + " query blocks");
         }
-        return super.convertQueryRecursive(query, top, targetRowType);
+        RelRoot root = super.convertQueryRecursive(query, top, targetRowType);
+        RelNode firstCopy = firstCopies.putIfAbsent(query, root.rel);
+        if (firstCopy != null) {
+            markRepeated(firstCopy);
+            markRepeated(root.rel);
+        }
+        return root;
+    }
+
+    /** Returns the nodes of the WITH queries that have several references. */
+    Set<RelNode> getRepeatedNodes() {
+        return repeatedNodes;
+    }
+
+    private void markRepeated(RelNode node) {
+        if (repeatedNodes.add(node)) {
+            node.getInputs().forEach(this::markRepeated);
+        }
     }
 
     @Override

@@ -190,14 +190,6 @@ public final class Fragmenter {
     private RowStream planDistributedAggregate(RowStream input, Aggregate aggregate, double groupCount) {
         List<ColumnReference> keys = aggregate.keys();
         Map<ColumnReference, Aggregation> aggregations = aggregate.aggregations();
-        if (aggregations.values().stream()
-                .anyMatch(aggregation -> aggregation.function() == AggregateCall.Function.SINGLE_VALUE)) {
-            UnaryOperator<PlanNode> keepTwoRows = node -> new PlanNode.Limit(node, 0, 2);
-            RowStream rows = keys.isEmpty()
-                    ? builder.gather(input.append(keepTwoRows, input.layout()), keepTwoRows, 2)
-                    : builder.partition(input, keys, groupCount);
-            return aggregate(rows, keys, aggregations, false);
-        }
         RowStream partials = aggregate(input, keys, aggregations, true);
         Map<ColumnReference, Aggregation> merges = new LinkedHashMap<>(aggregations);
         merges.replaceAll(

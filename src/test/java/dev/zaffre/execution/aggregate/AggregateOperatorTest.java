@@ -162,17 +162,6 @@ final class AggregateOperatorTest {
                 () -> aggregateValues(Function.SUM, WIDE_DECIMAL, WIDE_DECIMAL, maximum, maximum, maximum));
     }
 
-    @Test
-    void singleValueAcceptsAtMostOneRow() {
-        assertThat(aggregateValues(Function.SINGLE_VALUE, Type.VARCHAR, Type.VARCHAR, "a"))
-                .isEqualTo("a");
-        assertThat(aggregateValues(Function.SINGLE_VALUE, Type.VARCHAR, Type.VARCHAR))
-                .isNull();
-        assertFails(
-                ErrorCode.INVALID_VALUE,
-                () -> aggregateValues(Function.SINGLE_VALUE, Type.VARCHAR, Type.VARCHAR, null, null));
-    }
-
     private static void checkRandomAggregation(OperatorHarness harness, Random random, int rowCount, int keyCount) {
         List<Type> types = EdgeCaseRows.generateTypes(random, 8);
         List<Integer> keys = random.ints(keyCount, 0, types.size()).boxed().toList();

@@ -2,6 +2,8 @@ package dev.zaffre.execution.expression.function;
 
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
@@ -34,6 +36,11 @@ public final class Kernels {
             case EXTRACT, DATE_TRUNC -> new TimeFieldKernel(call);
             case ADD_MONTHS, ADD_DAYS, ADD_MICROSECONDS, TIME_DIFFERENCE ->
                 new TimeArithmeticKernel(call.function(), firstType);
+            case PRECISE_SUM, SQUARED_DEVIATION_SUM -> new PowerSumsKernel(call.function());
+            case RAISE ->
+                _ -> {
+                    throw new ZaffreException(ErrorCode.valueOf(getLiteralText(call, 0)), getLiteralText(call, 1));
+                };
             case AND, OR, NOT, IS_NULL, IS_NOT_NULL, IS_NOT_DISTINCT_FROM, IN, CASE, COALESCE, GREATEST, LEAST ->
                 throw new IllegalArgumentException(call.function() + " has an evaluator of its own");
         };

@@ -1,0 +1,210 @@
+package dev.zaffre.sql.parser;
+
+import static java.util.Map.entry;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Replaces PostgreSQL's alternative spellings with the standard ones that Calcite's grammar has. */
+final class Desugarer {
+    /** Bounds the tokens that are read or moved, which can be quadratic in the length of a query. */
+    private static final long MAX_STEP_COUNT = 100_000_000;
+
+    /** A sequence of words and symbols, and the tokens that it stands for. */
+    private record Synonym(List<String> pattern, List<Token> replacement) {}
+
+    /** A longer pattern precedes its prefixes. */
+    private static final List<Synonym> SYNONYMS = List.of(
+                    entry("! ~ ~ *", "not ilike"),
+                    entry("! ~ ~", "not like"),
+                    entry("! ~ *", "not ~ '(?i)' ||"),
+                    entry("! ~", "not ~"),
+                    entry("~ ~ *", "ilike"),
+                    entry("~ ~", "like"),
+                    entry("~ *", "~ '(?i)' ||"),
+                    entry("limit null", "limit all"),
+                    entry("fetch first row", "fetch first 1 row"),
+                    entry("fetch next row", "fetch next 1 row"),
+                    entry("as not materialized", "as"),
+                    entry("as materialized (", "as ("),
+                    entry("timestamp without time zone", "timestamp"))
+            .stream()
+            .map(Desugarer::createSynonym)
+            .toList();
+
+    private final List<Token> tokens;
+    private long stepCount;
+
+    private Desugarer(List<Token> tokens) {
+        this.tokens = new ArrayList<>(tokens);
+    }
+
+    static List<Token> desugar(List<Token> tokens) {
+        Desugarer desugarer = new Desugarer(tokens);
+        for (int index = 0; index < desugarer.tokens.size(); index++) {
+            desugarer.rewriteAt(index);
+        }
+        return desugarer.tokens;
+    }
+
+    private static Synonym createSynonym(Map.Entry<String, String> texts) {
+        List<Token> replacement = Lexer.tokenize(texts.getValue());
+        return new Synonym(List.of(texts.getKey().split(" ")), replacement.subList(0, replacement.size() - 1));
+    }
+
+    private void rewriteAt(int index) {
+        for (Synonym synonym : SYNONYMS) {
+            if (matches(index, synonym.pattern())) {
+                replace(index, synonym.pattern().size(), synonym.replacement());
+                return;
+            }
+        }
+        Token token = get(index);
+        if (token.is("^")) {
+            rewritePower(index);
+        } else if (matches(index, List.of("=", "any", "(", "array", "["))) {
+            rewriteArrayComparison(index, "in (");
+        } else if (token.isAnyOf("<>", "!=") && matches(index + 1, List.of("all", "(", "array", "["))) {
+            rewriteArrayComparison(index, "not in (");
+        } else if (token.is("join") && !isName(index)) {
+            rewriteAliasedJoin(index);
+        }
+    }
+
+    /** Rewrites {@code = ANY (ARRAY[a, b])} as {@code IN (a, b)}. */
+    private void rewriteArrayComparison(int index, String replacement) {
+        int bracketIndex = findPartner(index + 2, 1) - 1;
+        if (get(bracketIndex).is("]")) {
+            replace(bracketIndex, 1, "");
+            replace(index, 5, replacement);
+        }
+    }
+
+    /** Rewrites {@code (a JOIN b) alias} as a derived table. */
+    private void rewriteAliasedJoin(int joinIndex) {
+        int start = joinIndex - 1;
+        while (start >= 0 && !get(start).isAnyOf("(", "from", "join")) {
+            start = get(start).is(")") ? findPartner(start, -1) - 1 : start - 1;
+        }
+        if (get(start).is("(")) {
+            int aliasIndex = findPartner(start, 1) + 1;
+            if (get(aliasIndex).is("as") || isName(aliasIndex)) {
+                replace(start, 1, "(select * from");
+            }
+        }
+    }
+
+    /** Rewrites {@code a ^ b} as a call. Signs and casts bind more tightly than ^, and other operators less. */
+    private void rewritePower(int index) {
+        int start = findOperandStart(index - 1);
+        replace(findOperandEnd(index + 1), 0, ")");
+        replace(index, 1, ",");
+        replace(start, 0, "power(");
+    }
+
+    /** Returns the index of the first token of the operand that ends at {@code lastIndex}. */
+    private int findOperandStart(int lastIndex) {
+        int start = lastIndex;
+        while (true) {
+            if (get(start).isAnyOf(")", "end")) {
+                start = findPartner(start, -1);
+                start -= get(start).is("(") && isName(start - 1) ? 1 : 0;
+            }
+            if (get(start - 1).isAnyOf(".", "::")) {
+                start -= 2;
+            } else if (get(start).is("precision") || isFilterClause(start - 1) || isFilterClause(start)) {
+                start--;
+            } else {
+                break;
+            }
+        }
+        while (get(start - 1).isAnyOf("+", "-") && !endsOperand(start - 2)) {
+            start--;
+        }
+        return Math.max(0, start);
+    }
+
+    /** Returns the index after the operand that starts at {@code firstIndex}. */
+    private int findOperandEnd(int firstIndex) {
+        int end = firstIndex;
+        while (get(end).isAnyOf("+", "-")) {
+            end++;
+        }
+        while (true) {
+            end += get(end).isName() && !get(end).is("case") && get(end + 1).isAnyOf("(", "precision") ? 1 : 0;
+            end = (get(end).isAnyOf("(", "case") ? findPartner(end, 1) : end) + 1;
+            if (get(end).isAnyOf(".", "::")) {
+                end++;
+            } else if (!isFilterClause(end)) {
+                return Math.min(end, tokens.size() - 1);
+            }
+        }
+    }
+
+    private boolean isFilterClause(int index) {
+        return matches(index - 1, List.of(")", "filter", "("));
+    }
+
+    private boolean endsOperand(int index) {
+        Token token = get(index);
+        return token.isName()
+                ? isName(index) || token.isAnyOf("end", "null")
+                : token.kind() != Token.Kind.SYMBOL || token.is(")");
+    }
+
+    private boolean isName(int index) {
+        Token token = get(index);
+        return token.kind() == Token.Kind.QUOTED_NAME
+                || (token.kind() == Token.Kind.WORD && !Keywords.isKeyword(get(index - 1), token, get(index + 1)));
+    }
+
+    /** Returns the index of the token that balances the parenthesis, CASE or END at {@code index}, in {@code direction}. */
+    private int findPartner(int index, int direction) {
+        boolean isParenthesis = get(index).isAnyOf("(", ")");
+        int depth = 0;
+        for (int candidate = index; get(candidate).kind() != Token.Kind.END; candidate += direction) {
+            depth += get(candidate).is(isParenthesis ? "(" : "case") ? 1 : 0;
+            depth -= get(candidate).is(isParenthesis ? ")" : "end") ? 1 : 0;
+            if (depth == 0) {
+                return candidate;
+            }
+        }
+        throw get(index).createSyntaxError();
+    }
+
+    private boolean matches(int index, List<String> pattern) {
+        int length = 0;
+        while (length < pattern.size() && get(index + length).is(pattern.get(length))) {
+            length++;
+        }
+        return length == pattern.size();
+    }
+
+    private void replace(int index, int count, String text) {
+        List<Token> replacement = Lexer.tokenize(text);
+        replace(index, count, replacement.subList(0, replacement.size() - 1));
+    }
+
+    private void replace(int index, int count, List<Token> replacement) {
+        Position position = get(index).position();
+        stepCount += tokens.size();
+        tokens.subList(index, index + count).clear();
+        tokens.addAll(
+                index,
+                replacement.stream()
+                        .map(token -> new Token(token.kind(), token.text(), position))
+                        .toList());
+    }
+
+    /** Returns the token at {@code index}; END outside the query. */
+    private Token get(int index) {
+        if (++stepCount > MAX_STEP_COUNT) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_SQL, "Rewriting the query takes more than " + MAX_STEP_COUNT + " steps");
+        }
+        return index >= 0 && index < tokens.size() ? tokens.get(index) : tokens.getLast();
+    }
+}

@@ -1,0 +1,67 @@
+package dev.zaffre.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements for which DuckDB is no oracle, because it is less precise or does not accept them. Each returns TRUE. */
+class ExpectedValueTest {
+    private static TestCluster cluster;
+    private static ZaffreClient client;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
+            throws IOException, SQLException {
+        Path tableDirectory = Files.createDirectory(dataDirectory.resolve("numbers"));
+        try (DuckDbOracle writer = new DuckDbOracle()) {
+            for (int part = 0; part < 8; part++) {
+                writer.execute("COPY (SELECT range AS n, sqrt(range) AS root FROM range(%d, 40000, 8)) TO '%s'"
+                        .formatted(part, tableDirectory.resolve(part + ".parquet")));
+            }
+        }
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 3, List.of(), Map.of("exchange.rows_per_task", "1"));
+        client = new ZaffreClient(List.of(URI.create(cluster.getUrl())));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT abs(var_pop(1e11 + n % 2) - 0.25) < 1e-8 FROM numbers",
+                "SELECT abs(stddev_pop(1700000000000 + n % 2 * 6) - 3) < 1e-6 FROM numbers",
+                "SELECT stddev(0.1::float8 + n * 0) = 0 FROM numbers",
+                "SELECT variance(root) IS NULL FROM numbers WHERE n = 1",
+                "SELECT variance(CASE WHEN n = 9 THEN 'Infinity' ELSE root END) = 'NaN' FROM numbers",
+                "WITH t AS (SELECT n % 100 AS k, sum(root) AS total FROM numbers GROUP BY 1)"
+                        + " SELECT count(*) = 100 FROM t a JOIN t b USING (k, total)",
+                "WITH t AS (SELECT sum(root) AS total FROM numbers WHERE n < 0) SELECT a.total IS NULL FROM t a, t b",
+                "WITH t AS (SELECT n FROM numbers LIMIT 9) SELECT count(*) = 9 FROM t a JOIN t b USING (n)",
+                "SELECT bool_and(CASE WHEN n < 0 THEN (SELECT n FROM numbers) ELSE 1 END = 1) FROM numbers",
+                "SELECT sum(CASE WHEN n = 0 THEN (SELECT b.n + 7 FROM numbers b WHERE b.n <= a.n) END) = 7"
+                        + " FROM numbers a WHERE n < 3",
+                "SELECT count(j.n) = 40000 FROM (public.numbers a JOIN numbers b USING (n)) j",
+                "SELECT public.numbers.n = 0 FROM numbers ORDER BY n FETCH FIRST ROW ONLY",
+                "WITH t AS NOT MATERIALIZED (SELECT n FROM numbers LIMIT NULL) SELECT count(*) = 40000 FROM t"
+            })
+    void statementReturnsTrue(String sql) throws IOException {
+        assertThat(QueryResult.fetch(client, sql).rows()).containsExactly(List.of("true"));
+    }
+}
