@@ -35,3 +35,12 @@ The first runs under overload corrected this three times:
 - The retry limit treated a rolling restart as one long outage. The loss of another worker now starts a new one.
 - A coordinator that heard from no majority served the catalog on its own disk after 5 s. That could be an old table
   version, so it now refuses queries until a majority has reported.
+
+The audit on real machines found three more:
+
+- The return of a killed worker hurt more than its death: with cold code and caches it took its full share, and every
+  dashboard queued behind it for 10 s. Its share now grows quadratically over 40 s.
+- One worker cut off from the others got each of its healthy peers avoided, because only the unreachable end of a link was
+  blamed. The end with more broken links is now avoided.
+- After a power loss of all workers, starved peers missed the 2 s ping timeout again and again. A timeout now triples the
+  next ones for 20 s.

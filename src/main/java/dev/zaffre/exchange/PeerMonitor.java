@@ -14,12 +14,15 @@ import java.util.concurrent.TimeUnit;
  */
 public final class PeerMonitor {
     private static final long PING_INTERVAL_MILLIS = 250;
+    private static final long BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final int BACKOFF_FACTOR = 3;
 
     private final Map<Connection, Integer> userCounts = new ConcurrentHashMap<>();
-    private final Duration timeout;
+    private final Duration minTimeout;
+    private volatile long lastTimeoutNanos = System.nanoTime() - BACKOFF_NANOS;
 
-    public PeerMonitor(Transport transport, Duration timeout) {
-        this.timeout = timeout;
+    public PeerMonitor(Transport transport, Duration minTimeout) {
+        this.minTimeout = minTimeout;
         var _ = transport
                 .getScheduler()
                 .scheduleWithFixedDelay(
@@ -41,12 +44,21 @@ public final class PeerMonitor {
 
     private void ping(Connection connection) {
         long messageCount = connection.getReceivedMessageCount();
+        Duration timeout = getTimeout();
         var _ = connection.call(StreamMessages.PING, Empty.INSTANCE, timeout).exceptionally(_ -> {
             // An overloaded peer answers late, but keeps sending credits and the responses to earlier pings.
-            if (connection.getReceivedMessageCount() == messageCount) {
+            if (connection.getReceivedMessageCount() == messageCount && connection.isOpen()) {
+                lastTimeoutNanos = System.nanoTime();
                 connection.close("no response to a ping within " + timeout.toMillis() + " ms");
             }
             return Empty.INSTANCE;
         });
+    }
+
+    /** A recent timeout may have been overload, which the restarted queries make worse, so the next one is longer. */
+    private Duration getTimeout() {
+        return System.nanoTime() - lastTimeoutNanos < BACKOFF_NANOS
+                ? minTimeout.multipliedBy(BACKOFF_FACTOR)
+                : minTimeout;
     }
 }

@@ -101,20 +101,11 @@ public final class CoordinatorStorage implements AutoCloseable {
         return ready.copy();
     }
 
-    /**
-     * Pins the current version of every table. Throws BUSY before {@link #whenReady} has completed, and after that
-     * DATA_UNAVAILABLE for as long as the catalog may be out of date.
-     */
+    /** Pins the current version of every table. Throws BUSY for as long as the catalog may be out of date. */
     public TableSnapshot pinTables() {
-        if (!ready.isDone()) {
-            throw new ZaffreException(ErrorCode.BUSY, "The coordinator is recovering its tables from the workers");
-        }
-        boolean isNewCluster = pins.getCurrent().getState().generation() == 0
-                && !holdings.listWorkers().isEmpty();
-        if (!hasQuorum && !isNewCluster) {
+        if (!hasQuorum && !(ready.isDone() && isNewCluster())) {
             throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "The coordinator has restarted, and waits for a majority of the workers to confirm its tables");
+                    ErrorCode.BUSY, "The coordinator waits for a majority of the workers to confirm its tables");
         }
         return new TableSnapshot(pins);
     }
@@ -137,6 +128,14 @@ public final class CoordinatorStorage implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+    }
+
+    /** Returns whether no node that has reported has ever had a table. */
+    private boolean isNewCluster() {
+        List<Worker> workers = holdings.listWorkers();
+        return pins.getCurrent().getState().generation() == 0
+                && !workers.isEmpty()
+                && workers.stream().allMatch(worker -> worker.report().generation() == 0);
     }
 
     private void registerHandlers(Transport transport, StorageDirectory directory) {

@@ -4,8 +4,10 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.transport.Connection;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** One worker process, for as long as its connection to this coordinator lasts. */
@@ -14,13 +16,20 @@ public final class WorkerSession {
     /** Applied at each tick with a message. */
     private static final double DELAY_DECAY = 0.98;
 
+    private static final long BROKEN_LINK_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(40);
+    private static final long MIN_AGE_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final Connection connection;
     private final Join join;
     private final Predicate<String> isDrained;
     private final Set<Runnable> suspicionListeners = ConcurrentHashMap.newKeySet();
+    private final long joinedNanos = System.nanoTime();
+    /** The workers that this one recently could not exchange rows with, and when that was reported. */
+    private final Map<WorkerSession, Long> brokenLinks = new ConcurrentHashMap<>();
+
     private long silentNanos;
     private long recentDelayNanos;
-    private volatile long avoidedUntilNanos = System.nanoTime();
     private volatile boolean suspect;
     private volatile boolean memoryPressure;
 
@@ -57,12 +66,28 @@ public final class WorkerSession {
     }
 
     boolean isResponsive() {
-        return !isLost() && System.nanoTime() - avoidedUntilNanos >= 0;
+        return !isLost()
+                && (brokenLinks.isEmpty() || brokenLinks.keySet().stream().noneMatch(this::isBlamedForLinkTo));
     }
 
-    /** Keeps work away from a worker that answers this coordinator, but that another worker cannot reach. */
-    public void avoidFor(Duration duration) {
-        avoidedUntilNanos = System.nanoTime() + duration.toNanos();
+    /** Records that two workers that both answer this coordinator cannot reach each other. One of them is then avoided. */
+    public void recordBrokenLink(WorkerSession peer) {
+        if (!peer.isLost() && !peer.equals(this)) {
+            brokenLinks.put(peer, System.nanoTime());
+            peer.brokenLinks.put(this, System.nanoTime());
+        }
+    }
+
+    /**
+     * Returns the share of its work, from 0 to 1, that this worker should take while {@code alternative} could do it. A
+     * worker that joins a running cluster has cold code and caches, and a full share would queue every query behind it.
+     */
+    public double getShareBeside(WorkerSession alternative) {
+        if (joinedNanos - alternative.joinedNanos < MIN_AGE_DIFFERENCE_NANOS) {
+            return 1;
+        }
+        double progress = Math.min(1, (double) (System.nanoTime() - joinedNanos) / SLOW_START_NANOS);
+        return progress * progress;
     }
 
     /** Runs {@code listener} repeatedly while the worker is silent for longer than the suspicion timeout. */
@@ -85,6 +110,9 @@ public final class WorkerSession {
 
     /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected. */
     void checkSilence(Duration silence, Duration timeout) {
+        brokenLinks
+                .entrySet()
+                .removeIf(link -> link.getKey().isLost() || System.nanoTime() - link.getValue() > BROKEN_LINK_NANOS);
         if (silence.isZero()) {
             // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
             recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));
@@ -94,5 +122,11 @@ public final class WorkerSession {
         if (suspect) {
             suspicionListeners.forEach(Runnable::run);
         }
+    }
+
+    /** A worker that is cut off from the others has a broken link to each of them, and they have one each. */
+    private boolean isBlamedForLinkTo(WorkerSession peer) {
+        int difference = brokenLinks.size() - peer.brokenLinks.size();
+        return !peer.isLost() && (difference > 0 || (difference == 0 && getId().compareTo(peer.getId()) > 0));
     }
 }

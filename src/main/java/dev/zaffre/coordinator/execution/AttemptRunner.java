@@ -1,17 +1,16 @@
 package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.broadcast.ImageDescriptor;
-import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.TaskLayout;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Failure;
-import dev.zaffre.dispatch.DispatchSettings;
 import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,16 +33,14 @@ final class AttemptRunner {
             BooleanSupplier canMove) {}
 
     private final TaskHost host;
-    private final Duration leaseTimeout;
     private final String idPrefix;
     private final AtomicLong attemptCount = new AtomicLong();
     private final Map<String, Attempt> attemptsById = new ConcurrentHashMap<>();
 
-    AttemptRunner(Transport transport, TaskHost host, Configuration configuration) {
+    AttemptRunner(Transport transport, TaskHost host) {
         this.host = host;
-        leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
         idPrefix = Long.toHexString(transport.getSelf().incarnation()) + "-";
-        transport.registerHandler(ControlMessages.FAILURE, (_, failure, _) -> failAttempt(failure));
+        transport.registerHandler(ControlMessages.FAILURE, (reporter, failure, _) -> failAttempt(reporter, failure));
     }
 
     /** Runs one attempt on the calling virtual thread, and releases it. */
@@ -66,12 +63,16 @@ final class AttemptRunner {
         }
     }
 
-    private void failAttempt(Failure failure) {
+    private void failAttempt(Connection reporter, Failure failure) {
         Attempt attempt = attemptsById.get(failure.attemptId());
         if (attempt != null) {
-            attempt.getWorkers().stream()
-                    .filter(worker -> worker.getAddress().equals(failure.unreachablePeer()))
-                    .forEach(worker -> worker.avoidFor(leaseTimeout));
+            for (WorkerSession peer : attempt.getWorkers()) {
+                if (peer.getAddress().equals(failure.unreachablePeer())) {
+                    attempt.getWorkers().stream()
+                            .filter(worker -> worker.getConnection().equals(reporter))
+                            .forEach(worker -> worker.recordBrokenLink(peer));
+                }
+            }
             attempt.fail(new ZaffreException(failure.code(), failure.message()));
         }
     }

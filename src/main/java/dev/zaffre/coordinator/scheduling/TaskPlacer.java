@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.scheduling;
 
+import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -49,8 +50,9 @@ public final class TaskPlacer {
         for (Split split : splits) {
             List<WorkerSession> holders =
                     holdersByFile.computeIfAbsent(split.fileId(), fileId -> listHolders(fileId, locations));
+            double rank = (Hashing.mix(split.id() + 1L) >>> 11) * 0x1p-53;
             splitsByWorker
-                    .computeIfAbsent(holders.get(split.indexInFile() % holders.size()), _ -> new ArrayList<>())
+                    .computeIfAbsent(chooseWorker(holders, split.indexInFile(), rank), _ -> new ArrayList<>())
                     .add(split);
         }
         List<Slot> slots = new ArrayList<>();
@@ -92,8 +94,16 @@ public final class TaskPlacer {
     }
 
     private Slot placeAnywhere() {
-        List<WorkerSession> workers = listWorkers();
-        return new Slot(workers.get(ThreadLocalRandom.current().nextInt(workers.size())), 1, List.of());
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        return new Slot(
+                chooseWorker(listWorkers(), random.nextInt(Integer.MAX_VALUE - 1), random.nextDouble()), 1, List.of());
+    }
+
+    /** Returns the candidate at {@code index}, or the next one if work of this {@code rank} is beyond its present share. */
+    private static WorkerSession chooseWorker(List<WorkerSession> candidates, int index, double rank) {
+        WorkerSession preferred = candidates.get(index % candidates.size());
+        WorkerSession alternative = candidates.get((index + 1) % candidates.size());
+        return rank < preferred.getShareBeside(alternative) ? preferred : alternative;
     }
 
     private List<WorkerSession> listWorkers() {
