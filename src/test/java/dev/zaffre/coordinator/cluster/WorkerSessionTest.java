@@ -1,0 +1,65 @@
+package dev.zaffre.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WorkerSessionTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final List<Transport> transports =
+            Stream.of("a", "b", "c").map(TestNodes::startTransport).toList();
+    private final List<WorkerSession> workers = transports.stream()
+            .map(transport -> new WorkerSession(
+                    transport.connect(transport.getAddress()),
+                    new Join(transport.getAddress(), 1, 1 << 30),
+                    _ -> false))
+            .toList();
+
+    @AfterEach
+    void closeTransports() {
+        transports.forEach(Transport::close);
+    }
+
+    @Test
+    void aWorkerThatIsCutOffIsAvoidedInsteadOfItsPeers() {
+        workers.get(0).recordBrokenLink(workers.get(1));
+        assertThat(Membership.preferHealthy(workers)).hasSize(2).contains(workers.get(2));
+
+        workers.get(0).recordBrokenLink(workers.get(2));
+        assertThat(Membership.preferHealthy(workers)).containsExactly(workers.get(1), workers.get(2));
+    }
+
+    @Test
+    void aLinkToALostWorkerIsNotHeldAgainstTheReporter() {
+        workers.get(2).recordBrokenLink(workers.get(0));
+        workers.get(0).getConnection().close("killed");
+        assertThat(workers.get(2).isHealthy()).isTrue();
+    }
+
+    @Test
+    void lateMessagesRaiseTheSuspicionTimeoutButAPauseDoesNot() {
+        WorkerSession overloaded = workers.get(0);
+        recordSilences(overloaded, 900, 0, 2_000);
+        assertThat(overloaded.isLost()).isFalse();
+
+        WorkerSession paused = workers.get(1);
+        recordSilences(paused, 5_000, 0);
+        assertThat(paused.isLost()).isFalse();
+        recordSilences(paused, 1_100);
+        assertThat(paused.isLost()).isTrue();
+    }
+
+    private static void recordSilences(WorkerSession worker, long... silenceMillis) {
+        for (long millis : silenceMillis) {
+            worker.checkSilence(Duration.ofMillis(millis), TIMEOUT);
+        }
+    }
+}
