@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -14,14 +15,20 @@ public record ZaffreCommand(int exitCode, String output, String errorOutput) {
     private static final int TIMEOUT_MINUTES = 10;
 
     public static ZaffreCommand run(Object... arguments) throws IOException, InterruptedException {
+        return runWithEnvironment(Map.of(), arguments);
+    }
+
+    public static ZaffreCommand runWithEnvironment(Map<String, String> environment, Object... arguments)
+            throws IOException, InterruptedException {
         Path outputFile = Files.createTempFile("zaffre-", ".out");
         Path errorFile = Files.createTempFile("zaffre-", ".err");
-        Process process = new ProcessBuilder(Stream.concat(
+        ProcessBuilder builder = new ProcessBuilder(Stream.concat(
                                 Stream.of("bin/zaffre"), Stream.of(arguments).map(String::valueOf))
                         .toList())
                 .redirectOutput(outputFile.toFile())
-                .redirectError(errorFile.toFile())
-                .start();
+                .redirectError(errorFile.toFile());
+        builder.environment().putAll(environment);
+        Process process = builder.start();
         try {
             process.getOutputStream().close();
             assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES))
