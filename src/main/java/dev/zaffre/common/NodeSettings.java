@@ -20,9 +20,14 @@ public final class NodeSettings {
                     .getTotalMemorySize());
     public static final Setting<Duration> WARM_UP = new Setting<>(
             "node.warm_up",
-            "How long a coordinator or worker runs synthetic queries before it joins. Default: 8s with 4 cores or more, else 0.",
+            "How long a coordinator or worker runs synthetic queries before it joins. "
+                    + "Default: 8s, or 0 if it shares a machine and has fewer than 4 cores.",
             Units::parseDuration,
-            configuration -> Duration.ofSeconds(configuration.get(CPU_COUNT) >= 4 ? 8 : 0));
+            configuration -> Duration.ofSeconds(
+                    configuration.get(CPU_COUNT)
+                                    >= Math.min(4, Runtime.getRuntime().availableProcessors())
+                            ? 8
+                            : 0));
     public static final List<Setting<?>> ALL = List.of(CPU_COUNT, MEMORY, WARM_UP);
 
     private NodeSettings() {}
