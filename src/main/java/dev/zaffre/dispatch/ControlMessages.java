@@ -43,7 +43,7 @@ public final class ControlMessages {
 
     public record Usage(long cpuNanos) {}
 
-    /** The first failure of an attempt on a worker; {@code unreachablePeer} is set if that node did not answer the worker. */
+    /** The first failure of an attempt on a worker; {@code unreachablePeer} is a node that did not answer it. */
     public record Failure(
             String attemptId,
             ErrorCode code,

@@ -36,14 +36,15 @@ public final class SectionDownloader {
     private static final Logger LOGGER = LoggerFactory.getLogger(SectionDownloader.class);
     private static final int MAX_PENDING_CHUNK_COUNT = 4;
     private static final int MAX_DAMAGED_COPY_COUNT = 3;
-    /** A parent is pinged whenever a chunk is this much later. */
+    /** A parent is pinged whenever a response is this much later. */
     private static final Duration PING_INTERVAL = Duration.ofMillis(250);
 
     private static final Duration RELAY_TIMEOUT = Duration.ofMillis(750);
-    /** Longer than a relay's, because giving up on the source restarts queries. */
+    /** Longer than a relay's, because abandoning the source restarts queries. */
     private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
 
-    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(60);
+    /** Applies to a parent that is slow but not silent. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
     private final Transport transport;
     private final LongAdder receivedBytes;
@@ -57,10 +58,10 @@ public final class SectionDownloader {
     void download(SectionId id, NodeAddress source, SectionFile file, BooleanSupplier isCancelled)
             throws InterruptedException {
         try {
-            JoinResponse tree = transport
-                    .connect(source)
-                    .call(SectionProtocol.JOIN_TREE, new JoinRequest(id, transport.getAddress()), SOURCE_TIMEOUT)
-                    .get();
+            Connection root = transport.connect(source);
+            JoinRequest request = new JoinRequest(id, transport.getAddress());
+            JoinResponse tree = awaitResponse(
+                    root.call(SectionProtocol.JOIN_TREE, request, REQUEST_TIMEOUT), root, SOURCE_TIMEOUT, isCancelled);
             file.setChecksums(
                     tree.checksums().stream().mapToLong(Long::longValue).toArray());
             if (file.getContentHash() != id.contentHash()) {
@@ -86,6 +87,34 @@ public final class SectionDownloader {
             throw cause instanceof TransportException
                     ? new UnreachableSourceException(source, message, cause)
                     : new ZaffreException(ErrorCode.WORKER_LOST, message, cause);
+        }
+    }
+
+    /** Waits for {@code response}, and throws if {@code parent} sends nothing at all for {@code pingTimeout}. */
+    private static <T> T awaitResponse(
+            CompletableFuture<T> response, Connection parent, Duration pingTimeout, BooleanSupplier isCancelled)
+            throws ExecutionException, InterruptedException {
+        while (!isCancelled.getAsBoolean()) {
+            try {
+                return response.get(PING_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException _) {
+                checkAlive(parent, pingTimeout, response);
+            }
+        }
+        throw new CancellationException("No query needs the section");
+    }
+
+    private static void checkAlive(Connection parent, Duration pingTimeout, CompletableFuture<?> response)
+            throws ExecutionException, InterruptedException {
+        long messageCount = parent.getReceivedMessageCount();
+        try {
+            CompletableFuture.anyOf(response, parent.call(SectionProtocol.PING, Empty.INSTANCE, pingTimeout))
+                    .get();
+        } catch (ExecutionException e) {
+            // An overloaded parent answers the ping late, but keeps sending other responses.
+            if (parent.getReceivedMessageCount() == messageCount) {
+                throw e;
+            }
         }
     }
 
@@ -135,22 +164,15 @@ public final class SectionDownloader {
 
         private CompletableFuture<Response<Empty>> requestChunk(Connection parent, int chunkIndex) {
             ChunkRequest request = new ChunkRequest(id, chunkIndex);
-            return parent.call(SectionProtocol.GET_CHUNK, request, Unpooled.EMPTY_BUFFER, Priority.BULK, CHUNK_TIMEOUT);
+            return parent.call(
+                    SectionProtocol.GET_CHUNK, request, Unpooled.EMPTY_BUFFER, Priority.BULK, REQUEST_TIMEOUT);
         }
 
         private ByteBuf awaitChunk(Connection parent, Duration pingTimeout)
                 throws ExecutionException, InterruptedException {
-            while (!isCancelled.getAsBoolean()) {
-                try {
-                    Response<Empty> response = requests.getFirst().get(PING_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
-                    var _ = requests.removeFirst();
-                    return response.payload();
-                } catch (TimeoutException _) {
-                    parent.call(SectionProtocol.PING, Empty.INSTANCE, pingTimeout)
-                            .get();
-                }
-            }
-            throw new CancellationException("No query needs the " + id);
+            Response<Empty> response = awaitResponse(requests.getFirst(), parent, pingTimeout, isCancelled);
+            var _ = requests.removeFirst();
+            return response.payload();
         }
 
         private boolean storeChunk(ByteBuf payload) {

@@ -2,7 +2,7 @@ package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.scheduling.TaskLayout;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Failure;
@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Runs attempts, and routes the failures that workers report to them. */
 final class AttemptRunner {
@@ -33,12 +34,14 @@ final class AttemptRunner {
             BooleanSupplier canMove) {}
 
     private final TaskHost host;
+    private final Membership membership;
     private final String idPrefix;
     private final AtomicLong attemptCount = new AtomicLong();
     private final Map<String, Attempt> attemptsById = new ConcurrentHashMap<>();
 
-    AttemptRunner(Transport transport, TaskHost host) {
+    AttemptRunner(Transport transport, TaskHost host, Membership membership) {
         this.host = host;
+        this.membership = membership;
         idPrefix = Long.toHexString(transport.getSelf().incarnation()) + "-";
         transport.registerHandler(ControlMessages.FAILURE, (reporter, failure, _) -> failAttempt(reporter, failure));
     }
@@ -66,13 +69,14 @@ final class AttemptRunner {
     private void failAttempt(Connection reporter, Failure failure) {
         Attempt attempt = attemptsById.get(failure.attemptId());
         if (attempt != null) {
-            for (WorkerSession peer : attempt.getWorkers()) {
-                if (peer.getAddress().equals(failure.unreachablePeer())) {
-                    attempt.getWorkers().stream()
+            // The attempt's session goes first, because the peer may have restarted. An image's source may have no
+            // task.
+            Stream.concat(attempt.getWorkers().stream(), membership.listWorkers().stream())
+                    .filter(peer -> peer.getAddress().equals(failure.unreachablePeer()))
+                    .findFirst()
+                    .ifPresent(peer -> attempt.getWorkers().stream()
                             .filter(worker -> worker.getConnection().equals(reporter))
-                            .forEach(worker -> worker.recordBrokenLink(peer));
-                }
-            }
+                            .forEach(worker -> worker.recordBrokenLink(peer)));
             attempt.fail(new ZaffreException(failure.code(), failure.message()));
         }
     }

@@ -47,7 +47,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 images,
                 new TaskPlacer(membership, configuration),
                 configuration.get(SchedulingSettings.FAN_IN),
-                new AttemptRunner(transport, host),
+                new AttemptRunner(transport, host, membership),
                 new MemoryShortage());
         catalog = new ClusterCatalog(lookups, images);
         planner = new QueryPlanner(catalog, configuration);

@@ -36,7 +36,11 @@ public final class CacheNode implements AutoCloseable {
     }
 
     public SectionCache.Reference acquire(SectionId id, CacheNode source) {
-        return cache.acquire(id, source.transport.getAddress(), pool, (bytes, _) -> bytes);
+        return acquire(id, source.transport);
+    }
+
+    SectionCache.Reference acquire(SectionId id, Transport source) {
+        return cache.acquire(id, source.getAddress(), pool, (bytes, _) -> bytes);
     }
 
     @Override

@@ -4,7 +4,10 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.broadcast.cache.SectionProtocol.ImageReference;
 import dev.zaffre.broadcast.cache.SectionProtocol.JoinRequest;
+import dev.zaffre.broadcast.cache.SectionProtocol.JoinResponse;
+import dev.zaffre.broadcast.cache.SectionProtocol.SectionList;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.testing.MappedFiles;
 import dev.zaffre.transport.Empty;
@@ -17,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +101,35 @@ class SectionTransferTest {
         verifyDownload();
 
         assertThat(source.sentBytes.sum()).isEqualTo(SIZE - 3L * Chunks.CHUNK_SIZE);
+    }
+
+    @Test
+    void overloadedSourceThatSendsOtherResponsesIsAwaited() {
+        JoinResponse tree = new JoinResponse(
+                List.of(), Arrays.stream(file.getChecksums()).boxed().toList());
+        AtomicInteger pingCount = new AtomicInteger();
+        CompletableFuture<Response<JoinResponse>> lateResponse = new CompletableFuture<>();
+        relay.registerHandler(SectionProtocol.JOIN_TREE, (_, _, _) -> lateResponse);
+        relay.registerHandler(SectionProtocol.PING, (_, _, _) -> {
+            pingCount.incrementAndGet();
+            return new CompletableFuture<>();
+        });
+        relay.registerSyncHandler(SectionProtocol.LIST_SECTIONS, (_, _) -> new SectionList(List.of()));
+        serveChunks(index -> CompletableFuture.completedFuture(copyChunk(index)));
+        CacheNode child = startNode();
+
+        try (SectionCache.Reference reference = child.acquire(id, relay)) {
+            waitUntil("the first ping has timed out", () -> {
+                child.transport
+                        .connect(relay.getAddress())
+                        .call(SectionProtocol.LIST_SECTIONS, new ImageReference(""), Duration.ofSeconds(30))
+                        .join();
+                return pingCount.get() > 1 || reference.getView().isDone();
+            });
+            lateResponse.complete(Response.of(tree));
+
+            verifyContent(reference);
+        }
     }
 
     @Test
