@@ -78,7 +78,7 @@ a few batches of long strings. The spill thresholds now leave another 4 MB.
 | The same limits with the new JVM options, on the last 30% of `sales`: E2, 49.4M rows; 50.4M groups | 64 s cold and 39 s warm; 13 s; coordinator RSS 545 MB |
 | Every `product` column of `host` for 16.5M sales, two workers with `node.memory=4GB` and one core | 30 s cold, 8 s warm; 1 build, 1 load each, 1.21 GB received; 1.0 GB anonymous and 1.2 GB mapped. The builder's RSS peaked at 4.8 GB with its mapped staging files; no kernel limit was set |
 | Spool of 2MB + 4MB: E1 and E2 (2M rows); 600 clients of 24,660 rows; 40 of 434,094 rows | All complete; `BUSY` only at submission; at most 1.8 MB of memory and 3.7 MB of disk |
-| 24 concurrent sorts, aggregations and joins at `worker.memory_limit` 64MB and 16MB, `worker.cache_limit` 0, 16MB and 64MB | Right row counts; the smaller results, run alone, equal DuckDB's; query memory at most 61 MB and 20 MB; caches within their limits |
+| 24 concurrent sorts, aggregations and joins at `worker.memory_limit` 64MB and 16MB, `worker.cache_limit` 0, 16MB and 64MB | Right row counts; the smaller results, run alone, equal DuckDB's; query memory at most 61 MB and 20 MB. `zaffre_cache_bytes` stayed within its limits while it capped the share of images; since it reports allocated bytes, images in use show up to 0.4 MB at a limit of 0 |
 | The whole cluster on 2 cores: 200 joins, 300 mixed queries, 8 exports | No failure and no retry; 1 build, 1 load for each worker |
 | 49,320 rows with 29,590 distinct keys, 500 ms latency, 2 shards | 35,378 keys in 50 requests (each worker deduplicates alone); 1.0 s for the first such query, 0.8 s for another range |
 | Lookup latency 0 and 3 s; a killed and a paused simulator | Right answers; `LOOKUP_FAILED` after 15 s |

@@ -23,6 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -159,8 +160,9 @@ class RecoveryTest {
     }
 
     @Test
+    @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void queriesWithIdleClientsYieldTheWorkersAndContinueExactly() throws IOException {
-        // The workers admit one export at a time. The latency lets the spool admit all three before the first fills it.
+        // Three exports fill the workers. The latency lets the spool admit every query before the first one fills it.
         startCluster(Map.of(
                 "spool.memory_limit",
                 "2MB",
@@ -171,22 +173,30 @@ class RecoveryTest {
                 "lookup_simulator.latency",
                 "100ms"));
         String sorted = "SELECT sale_id, sale_time, amount FROM sales ORDER BY amount, sale_id";
-        List<String> resumedRows = new ArrayList<>();
-        List<String> expectedRows = new ArrayList<>();
+        List<Query> exports = new ArrayList<>();
+        List<List<String>> results = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (int index = 0; index < results.size(); index++) {
+            exports.add(client.submit(QueryRequest.of(EXPORT)));
+        }
         List<String> sortedRows = new ArrayList<>();
-        try (Query partlyRead = client.submit(QueryRequest.of(EXPORT));
-                Query fullyRead = client.submit(QueryRequest.of(EXPORT));
-                Query unread = client.submit(QueryRequest.of(sorted))) {
-            QueryRows.appendPage(partlyRead, resumedRows, 7_777);
+        try (Query sort = client.submit(QueryRequest.of(sorted))) {
+            for (int index = 0; index < exports.size(); index++) {
+                QueryRows.appendPage(exports.get(index), results.get(index), 7_777);
+            }
             assertThat(QueryRows.fetchCount(client, "SELECT count(sale_time) FROM sales"))
                     .isEqualTo(600_000);
-            QueryRows.appendRemainingPages(fullyRead, expectedRows);
-            QueryRows.appendRemainingPages(partlyRead, resumedRows);
-            QueryRows.appendRemainingPages(unread, sortedRows);
+            QueryRows.appendRemainingPages(sort, sortedRows);
         }
-        resumedRows.sort(null);
+        for (int index = 0; index < exports.size(); index++) {
+            QueryRows.appendRemainingPages(exports.get(index), results.get(index));
+            exports.get(index).close();
+        }
+        List<String> expectedRows = QueryRows.fetchAll(client, EXPORT);
         expectedRows.sort(null);
-        assertThat(resumedRows.equals(expectedRows)).isTrue();
+        for (List<String> rows : results) {
+            rows.sort(null);
+            assertThat(rows.equals(expectedRows)).isTrue();
+        }
         assertThat(sortedRows.equals(QueryRows.fetchAll(client, sorted))).isTrue();
         waitUntilWorkersAreIdle();
     }
