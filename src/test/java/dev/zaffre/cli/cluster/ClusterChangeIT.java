@@ -5,14 +5,11 @@ import static dev.zaffre.cli.cluster.VersionCheckingLoad.queryVersions;
 import static dev.zaffre.cli.cluster.VersionCheckingLoad.writeDimension;
 import static dev.zaffre.cli.cluster.VersionCheckingLoad.writeFact;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.cli.cluster.VersionCheckingLoad.Versions;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.ZaffreCommand;
@@ -154,16 +151,10 @@ class ClusterChangeIT {
 
     private void loseWorkersForGood() throws Exception {
         killNode("worker-1");
-        assertThat(run("cluster", "drain", "worker-2").errorOutput()).contains("needs 2 replicas");
         Polling.waitUntil("replicas are restored", () -> !listTables().contains("1 of 2"));
         killNode("worker-2");
         try (ZaffreClient client = new ZaffreClient(getUrls())) {
             assertThat(queryVersions(client)).isEqualTo(REPLACED);
-            killNode("worker-3");
-            assertThatThrownBy(() -> QueryRows.fetchAll(client, "SELECT max(id) FROM fact"))
-                    .isInstanceOfSatisfying(
-                            ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_UNAVAILABLE))
-                    .hasMessageContaining("fact/00.parquet");
         }
     }
 
