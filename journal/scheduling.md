@@ -18,3 +18,16 @@ Process CPU of the workers for one warm query on `host`, in ms, two runs each on
 
 A2's tables exceed the cache either way. Its latency rose from 196 to 332 ms in the runs that shared their cores, and did
 not change on the 8 free ones (298 and 339 ms before, 295 and 332 ms after).
+
+# Long queries under a backlog
+
+Problem: on idle cores, `steady` from a cold start met its dashboard target, but with two of three seeds analysts were
+refused for 90 s and more. Twenty exports start at once. In round robin they all held their sort memory until the last one
+ended, the pool stayed at the spill threshold of 65%, and admission rejected large queries above 60%.
+
+Three changes, made together and not measured one by one:
+
+- Admission rejects large queries above 85%, which spilling state does not reach.
+- The last level is first come, first served in turns of 5 s, so exports end one after the other.
+- A query that scans over 2M rows on a worker starts at level 2. Before, a dashboard that had to decode cold columns passed
+  60 ms and then waited behind every older analyst query; under overload its p99 was 2.5 s.

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record TaskGroup(PlanNode root, int firstTaskId, int taskCount, List<Split> splits, Input input, Route route) {
 
+    public long countScannedRows() {
+        return splits.stream().mapToLong(Split::rowCount).sum();
+    }
+
     /** Returns whether the tasks pass their input on without decoding it. */
     public boolean forwardsFrames() {
         return root instanceof PlanNode.RemoteSource

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 /** The threads, memory and streams with which a node runs tasks. */
 public final class TaskHost implements AutoCloseable {
     private static final int MIN_IO_THREAD_COUNT = 4;
+    private static final long LONG_SCAN_ROW_COUNT = 2_000_000;
     private static final int IDLE_SECONDS_BEFORE_TRIM = 120;
 
     private final MemoryPool pool;
@@ -53,8 +54,15 @@ public final class TaskHost implements AutoCloseable {
     /** Creates the tasks of {@code groups}. The caller starts or cancels them. */
     public LocalAttempt createAttempt(String attemptId, List<TaskGroup> groups, NodeBindings bindings) {
         lastStartNanos = System.nanoTime();
+        long scannedRowCount =
+                groups.stream().mapToLong(TaskGroup::countScannedRows).sum();
         FragmentContext fragment = new FragmentContext(
-                attemptId, batchSize, pool.createContext(), new CpuAccount(), ioExecutor, spillDirectory);
+                attemptId,
+                batchSize,
+                pool.createContext(),
+                new CpuAccount(scannedRowCount > LONG_SCAN_ROW_COUNT),
+                ioExecutor,
+                spillDirectory);
         LocalAttempt attempt = new LocalAttempt(fragment, exchanges.openQuery(attemptId), groups, bindings, scheduler);
         attempts.add(attempt);
         var _ = attempt.getEnd().whenComplete((_, _) -> attempts.remove(attempt));

@@ -5,16 +5,35 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The CPU time that one query has used on one node, which sets its priority for CPU, network and lookups. */
 public final class CpuAccount {
     /** The CPU time, in milliseconds, at which a query moves to the next level. */
-    private static final long[] LEVEL_LIMITS = {15, 60, 250, 2_000};
+    private static final long[] LEVEL_LIMITS = {15, 150, 1_000, 2_000};
+    /** A query that is known to be long leaves the interactive levels to others, and soon joins the queue of its kind. */
+    private static final long[] LONG_QUERY_LEVEL_LIMITS = {0, 0, 100, 2_000};
 
-    static final int LEVEL_COUNT = LEVEL_LIMITS.length + 1;
+    /** The CPU time after which a query goes behind the others of its level. */
+    private static final long TURN_NANOS = 5_000_000_000L;
 
     private final AtomicLong usedNanos = new AtomicLong();
     private final long startNanos = System.nanoTime();
+    private volatile long turnStartNanos = startNanos;
+    private final long[] levelLimits;
+
+    /** Creates the account of a query that is not known to be long. */
+    public CpuAccount() {
+        this(false);
+    }
+
+    public CpuAccount(boolean isKnownLong) {
+        levelLimits = isKnownLong ? LONG_QUERY_LEVEL_LIMITS : LEVEL_LIMITS;
+    }
 
     /** Returns the System.nanoTime at which the query arrived on this node. */
     public long getStartNanos() {
         return startNanos;
+    }
+
+    /** Returns the System.nanoTime at which the query arrived on this node, or last used up a turn. */
+    public long getTurnStartNanos() {
+        return turnStartNanos;
     }
 
     public long getUsedNanos() {
@@ -25,7 +44,7 @@ public final class CpuAccount {
     public int getLevel() {
         long usedMillis = usedNanos.get() / 1_000_000;
         int level = 0;
-        while (level < LEVEL_LIMITS.length && usedMillis >= LEVEL_LIMITS[level]) {
+        while (level < levelLimits.length && usedMillis >= levelLimits[level]) {
             level++;
         }
         return level;
@@ -37,6 +56,9 @@ public final class CpuAccount {
     }
 
     void add(long nanos) {
-        usedNanos.addAndGet(nanos);
+        long previousNanos = usedNanos.getAndAdd(nanos);
+        if ((previousNanos + nanos) / TURN_NANOS > previousNanos / TURN_NANOS) {
+            turnStartNanos = System.nanoTime();
+        }
     }
 }

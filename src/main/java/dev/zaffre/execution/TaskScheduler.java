@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A query is demoted by its {@link CpuAccount} as it uses CPU. The levels that have work share the CPU
  * by weight (stride scheduling), so short queries go first and long ones keep a guaranteed share. Within a level the
  * oldest query runs first, which keeps few queries half done and holding memory; no query waits long, because the older
- * ones leave the level. The last level, which nobody leaves, is round robin.
+ * ones leave the level. In the last level, which nobody leaves, queries take
+ * turns of several seconds.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long SHORT_SLICE_NANOS = 1_000_000;
@@ -94,7 +95,7 @@ public final class TaskScheduler implements AutoCloseable {
     @GuardedBy("lock")
     private void addEntry(Task task, CpuAccount account, boolean urgent) {
         Level level = levels.get(urgent ? 0 : account.getLevel());
-        long rank = urgent ? Long.MIN_VALUE : level.equals(levels.getLast()) ? 0 : account.getStartNanos();
+        long rank = urgent ? Long.MIN_VALUE : account.getTurnStartNanos();
         boolean interactive = urgent || account.isInteractive();
         // An idle level accumulates no credit.
         level.virtualNanos = Math.max(level.virtualNanos, virtualNanos);

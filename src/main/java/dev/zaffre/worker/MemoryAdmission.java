@@ -17,8 +17,8 @@ final class MemoryAdmission {
     private static final double LARGE_ATTEMPT_SHARE = 0.35;
     private static final double SMALL_ATTEMPT_SHARE = 0.6;
     private static final double MEMORY_PRESSURE_SHARE = 0.15;
-    /** Large attempts wait rather than push the running ones to disk. */
-    private static final double LARGE_ATTEMPT_MAX_USED_SHARE = 0.6;
+    /** Above the level at which large state spills, or a few long sorts would keep every other large query out. */
+    private static final double LARGE_ATTEMPT_MAX_USED_SHARE = 0.85;
 
     private final MemoryPool pool;
 

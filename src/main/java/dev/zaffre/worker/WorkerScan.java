@@ -8,7 +8,6 @@ import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.PlanNode;
-import dev.zaffre.storage.Split;
 import dev.zaffre.storage.scan.ScanFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,7 @@ final class WorkerScan implements ScanStep {
         JoinedScan scan = new JoinedScan((PlanNode.Scan) steps.getFirst());
         // Joining every row of a split, not only those that pass the filters, is faster only if the result stays
         // cached.
-        long rowCount = group.splits().stream().mapToLong(Split::rowCount).sum();
+        long rowCount = group.countScannedRows();
         boolean fitsCache = rowCount * CACHED_BYTES_PER_ROW < services.joinIndexLimit();
         for (PlanNode step : steps.subList(1, fitsCache ? steps.size() : 1)) {
             if (!(step instanceof PlanNode.BroadcastJoin join)
