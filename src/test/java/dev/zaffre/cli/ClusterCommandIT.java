@@ -11,8 +11,12 @@ import dev.zaffre.cli.cluster.NodeEntry;
 import dev.zaffre.cli.cluster.Role;
 import dev.zaffre.testing.ZaffreCommand;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -113,6 +117,16 @@ class ClusterCommandIT {
         assertThat(run("sql", "--url", url, "--format=csv", "--execute", "SELECT count(*) AS n FROM sales")
                         .assertSuccess())
                 .isEqualTo("n\n100000\n");
+        URI flightUrl = ClusterState.read(stateDirectory)
+                .getNodes(Role.COORDINATOR)
+                .getFirst()
+                .flightUrl();
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:arrow-flight-sql://" + flightUrl.getAuthority() + "?useEncryption=false");
+                ResultSet rows = connection.createStatement().executeQuery("SELECT count(*) FROM sales")) {
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getLong(1)).isEqualTo(100_000);
+        }
     }
 
     private void assertAllStopped() throws Exception {

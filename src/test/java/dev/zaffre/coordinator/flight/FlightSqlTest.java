@@ -158,7 +158,7 @@ class FlightSqlTest {
     }
 
     @Test
-    void aFailureAfterTheFirstRowsIsNotTheEndOfTheStream() {
+    void aFailureDuringExecutionIsNotTheEndOfTheStream() {
         FlightInfo info = client.execute(
                 "SELECT repeat(sale_id::text, 400), 1 / (sale_id - (SELECT max(sale_id) FROM sales)) FROM sales");
 

@@ -1,0 +1,45 @@
+# Flight SQL and bound parameters
+
+## Streaming
+
+The target is 15M rows/s of E1 to one client, with an exact batch size on request.
+
+A stream requests pages from the spool like an HTTP client and encodes them with the same kernels into pooled memory,
+which Arrow's library wraps and gRPC queues without a copy. Exact sizes cost one copy through a `BatchBuilder` when a
+batch spans frames, so they are opt-in. A virtual thread for each stream would be shorter code, but encoding would
+occupy the carriers that run the queries' control threads; it was not built.
+
+E1 had 19.8M rows of 87 bytes, read by pyarrow 23.0.1 over loopback after the query was spooled. HTTP read Arrow pages
+of 100,000 rows and discarded the bytes. **The 14 cores were shared with other builds and clusters**, so the spread is
+large and only the variants within one row of the table alternated. Million rows/s:
+
+| variant | load average | no header | 1,000 rows | 65,536 rows | HTTP |
+| --- | --- | --- | --- | --- | --- |
+| 2MB unsent (chosen), first runs | 86 | 2.4, 5.3, 4.5 | 2.9, 4.7, 4.5 | 4.2, 3.8, 5.7 | |
+| 2MB unsent (chosen) | 29 | 8.9, 15.7, 10.7 | 11.3, 9.7, 10.4 | 5.7, 6.0, 7.0 | 14.4, 10.0, 16.4 |
+| Decode the next batch while the socket is full | 26 | 8.1 to 9.0 | 7.7 to 9.2 | 6.0 to 6.7 | 9.9 to 15.9 |
+| 8MB unsent | 65 | 1.9, 5.2, 5.7 | 3.0, 5.4 | 3.3, 5.3 | 3.4, 5.1 |
+
+- One run reached the target; the median of its series, 10.7M rows/s, misses it. From submission to the last row, with
+  the query still running, the rate was 3.9 to 5.1M rows/s at load 86. A quiet machine has not been measured.
+- The encoding thread took 1.1 to 1.3 s of CPU and gRPC's event loop 1.1 to 1.5 s, so either limits a stream to about
+  15M rows/s. A profile shows the event loop copying in `CompositeByteBuf.getBytes`, probably because Arrow puts a heap
+  buffer in front of each message. Avoiding that needs a marshaller of our own for `DoGet`.
+- The guess that large batches are slow because decoding and sending do not overlap was not confirmed. Decoding ahead
+  gained nothing and raised the coordinator's CPU time from 2.3–3.0 s to 3.9–4.3 s, so it was dropped.
+- Starting the server took 138 ms of CPU, beside the planner's warm-up.
+
+## Parameters
+
+A parameter is a token that becomes the same placeholder as a literal, and the binder reads its value from a list. So
+values never reach a parser, and all executions share Calcite's tree. Only a row count is written into Calcite's text,
+as a validated number.
+
+The JDBC driver accepts only values that suit the server's parameter schema, so declaring everything `VARCHAR` would
+break `setInt`. The binder records the type of each parameter's context while it plans with NULLs.
+
+The driver writes a timestamp's milliseconds into a vector of any unit. With the microsecond type of our results,
+2026-03-01 silently became 1970-01-21; a test with the stock driver found it. Parameters now suggest milliseconds.
+
+Handles of prepared statements hold the text and the values. A table of handles would need limits and expiry, and a
+pooled connection's statement would fail after it.
