@@ -29,3 +29,15 @@ SELECT count(*) FROM some_rows a JOIN some_rows b ON a.id = b.id WHERE a.id IN (
 SELECT id FROM orders WHERE k IS NOT NULL AND k NOT IN (SELECT id FROM profiles WHERE flag);
 -- error: UNSUPPORTED
 SELECT id FROM orders WHERE nullif(id, id) NOT IN (SELECT id FROM profiles WHERE flag);
+
+-- An existence test with one inequality compares with the extremes of each key.
+SELECT a.id FROM orders a WHERE NOT EXISTS (SELECT 1 FROM facts b WHERE b.k = a.k AND b.sold_on < a.sold_on);
+SELECT a.id, EXISTS (SELECT 1 FROM orders b WHERE b.k = a.k AND a.label <> b.label) FROM items a;
+SELECT a.id, EXISTS (SELECT 1 FROM orders b WHERE b.flag = a.flag AND a.weight >= b.weight AND a.k > 3) FROM items a;
+SELECT id, price > ALL (SELECT price FROM regions), k <= ANY (SELECT k FROM nothing), label <> ANY (SELECT label FROM items) FROM orders;
+
+-- A build side is reduced to the keys of a filtered table of the probe side.
+SELECT r.id, (SELECT count(*) FROM facts f WHERE f.k = r.k) FROM regions r WHERE r.id = 3;
+SELECT o.id FROM orders o JOIN regions r ON r.k = o.k WHERE r.id = 2 AND o.price < (SELECT max(price) FROM facts f WHERE f.k = o.k);
+SELECT o.id, r.id, (SELECT max(f.id) FROM facts f WHERE f.k = o.k) FROM orders o LEFT JOIN regions r ON r.k = o.k AND r.id = 2;
+SELECT a.id FROM facts a WHERE a.id < 4 AND NOT EXISTS (SELECT 1 FROM facts b WHERE b.n = a.n AND b.id > a.id AND b.k < a.k);

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Expand;
 import dev.zaffre.sql.logical.Relation.Extend;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -57,6 +59,17 @@ public final class Relations {
     /** Returns a relation with the columns of {@code relation} and no rows. */
     public static Relation createEmpty(Relation relation, ColumnRegistry columns) {
         return new Values(columns.list(findOutputs(relation)), List.of());
+    }
+
+    /** Returns {@code scan} with new column ids, and adds the copy of each column to {@code copies}. */
+    public static Scan copyScan(Scan scan, ColumnRegistry columns, Map<ColumnReference, ColumnReference> copies) {
+        Map<ColumnReference, TableColumn> copiedColumns = new LinkedHashMap<>();
+        scan.columns().forEach((column, source) -> {
+            ColumnReference copy = columns.create(scan.table(), source);
+            copiedColumns.put(copy, source);
+            copies.put(column, copy);
+        });
+        return new Scan(scan.table(), copiedColumns, Scalars.substitute(scan.filters(), copies));
     }
 
     public static List<Relation> listInputs(Relation relation) {

@@ -46,7 +46,8 @@ public record UniqueKeys(Catalog catalog) {
             case Extend extend -> isUnique(extend.input(), columns);
             case Aggregate aggregate -> columns.containsAll(aggregate.keys());
             case Sort sort -> sort.limit() <= 1 || isUnique(sort.input(), columns);
-            case Join _, Expand _, Union _ -> false;
+            case Join join -> !join.kind().emitsRightColumns() && isUnique(join.left(), columns);
+            case Expand _, Union _ -> false;
         };
     }
 }

@@ -12,13 +12,11 @@ import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
-import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
-import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
@@ -43,12 +41,12 @@ final class JoinOrderer {
 
     private final ColumnRegistry columns;
     private final Estimator estimator;
-    private final UniqueKeys uniqueKeys;
+    private final ExistenceJoins existenceJoins;
 
     JoinOrderer(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
         this.columns = columns;
         this.estimator = estimator;
-        this.uniqueKeys = uniqueKeys;
+        this.existenceJoins = new ExistenceJoins(columns, estimator, uniqueKeys);
     }
 
     Relation order(Relation relation) {
@@ -84,7 +82,7 @@ final class JoinOrderer {
 
     private Relation chooseSides(Join join) {
         if (join.kind() == JoinKind.NULL_AWARE_MARK) {
-            return removeDuplicateMatches(join);
+            return existenceJoins.shrinkRightSide(join);
         }
         return join.kind() == JoinKind.LEFT || shouldSwap(join)
                 ? join.swapSides(join.kind() == JoinKind.LEFT ? JoinKind.RIGHT : JoinKind.FULL)
@@ -190,7 +188,7 @@ final class JoinOrderer {
         }
         ColumnReference lookupKey = findLookupKey(step);
         if (lookupKey == null) {
-            return removeDuplicateMatches(join);
+            return existenceJoins.shrinkRightSide(join);
         }
         // A key has at most one row, so a lookup's existence tests are plain joins.
         Relation lookup = new Join(
@@ -201,24 +199,6 @@ final class JoinOrderer {
         return step.kind() == JoinKind.SEMI
                 ? lookup
                 : new Filter(lookup, List.of(test(ScalarFunction.IS_NULL, lookupKey)));
-    }
-
-    /** Shrinks the right side of a join that only tests for existence, unless it is a dimension with a shared image. */
-    private Relation removeDuplicateMatches(Join join) {
-        Relation right = join.right();
-        List<ColumnReference> keys =
-                columns.list(Relations.intersect(Relations.findIds(join.conditions()), Relations.findOutputs(right)));
-        if (keys.isEmpty()) {
-            return join.withInputs(join.left(), new Sort(right, List.of(), 0, 1));
-        }
-        boolean hasDuplicates = estimator.estimateRowCount(right) > 2 * estimator.estimateGroupCount(right, keys)
-                || (right instanceof Scan scan && !estimator.isShareable(scan.table()));
-        boolean isDimension = right instanceof Scan scan
-                && estimator.isShareable(scan.table())
-                && scan.table().rowCount() < Estimator.countLargestTable(join.left());
-        return hasDuplicates && !isDimension && !uniqueKeys.hasAtMostOneMatch(join)
-                ? join.withInputs(join.left(), new Aggregate(right, keys, Map.of()))
-                : join;
     }
 
     /** Returns whether {@code candidate} should probe {@code other} rather than be built into an image. */

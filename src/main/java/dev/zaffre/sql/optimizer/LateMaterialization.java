@@ -6,7 +6,6 @@ import static dev.zaffre.sql.logical.Scalars.test;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
@@ -133,15 +132,10 @@ record LateMaterialization(ColumnRegistry columns, Estimator estimator, UniqueKe
 
     /** Adds to {@code rows} the columns of {@code scan} that are {@code isFetched}, with a second join on the keys of {@code join}. */
     private Relation joinAgain(Relation rows, Join join, Scan scan, Predicate<ColumnReference> isFetched) {
-        Map<ColumnReference, TableColumn> copiedColumns = new LinkedHashMap<>();
-        Map<ColumnReference, Expression> copies = new LinkedHashMap<>();
-        scan.columns().forEach((column, source) -> {
-            ColumnReference copy = columns.create(scan.table(), source);
-            copiedColumns.put(copy, source);
-            copies.put(column, copy);
-        });
+        Map<ColumnReference, ColumnReference> copies = new LinkedHashMap<>();
         boolean isInner = join.kind() == JoinKind.INNER;
-        Scan second = new Scan(scan.table(), copiedColumns, isInner ? List.of() : substitute(scan.filters(), copies));
+        Scan second =
+                Relations.copyScan(isInner ? new Scan(scan.table(), scan.columns(), List.of()) : scan, columns, copies);
         List<Expression> conditions = new ArrayList<>();
         Map<ColumnReference, Expression> aliases = new LinkedHashMap<>();
         for (JoinKey key : JoinKey.list(join)) {
@@ -153,6 +147,8 @@ record LateMaterialization(ColumnRegistry columns, Estimator estimator, UniqueKe
         copies.keySet().removeAll(aliases.keySet());
         copies.keySet().removeIf(isFetched.negate());
         aliases.keySet().removeIf(isFetched.negate());
-        return Relations.extend(new Join(JoinKind.LEFT, Relations.extend(rows, aliases), second, conditions), copies);
+        return Relations.extend(
+                new Join(JoinKind.LEFT, Relations.extend(rows, aliases), second, conditions),
+                new LinkedHashMap<>(copies));
     }
 }

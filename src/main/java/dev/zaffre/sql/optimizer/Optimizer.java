@@ -13,6 +13,7 @@ public final class Optimizer {
         Relation filtered = new PredicatePushdown(columns, estimator).push(root, List.of());
         Relation ordered = new JoinOrderer(columns, estimator, uniqueKeys).order(filtered);
         Relation aggregated = new EagerAggregation(columns, estimator).rewrite(ordered);
-        return new LateMaterialization(columns, estimator, uniqueKeys).rewrite(aggregated);
+        Relation narrowed = new LateMaterialization(columns, estimator, uniqueKeys).rewrite(aggregated);
+        return new SemiJoinReduction(columns, estimator).rewrite(narrowed);
     }
 }

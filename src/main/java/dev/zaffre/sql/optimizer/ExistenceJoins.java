@@ -1,0 +1,93 @@
+package dev.zaffre.sql.optimizer;
+
+import static dev.zaffre.sql.logical.Scalars.or;
+import static dev.zaffre.sql.logical.Scalars.reads;
+import static dev.zaffre.sql.logical.Scalars.substitute;
+
+import dev.zaffre.plan.AggregateCall.Function;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Comparisons;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Aggregation;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.UniqueKeys;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Shrinks the right side of a join that only tests whether a match exists. */
+record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+    Relation shrinkRightSide(Join join) {
+        Relation right = join.right();
+        List<ColumnReference> readColumns = listRightColumns(join, join.conditions());
+        if (readColumns.isEmpty()) {
+            return join.withInputs(join.left(), new Sort(right, List.of(), 0, 1));
+        }
+        Join withExtremes = compareWithExtremes(join);
+        if (withExtremes != null) {
+            return withExtremes;
+        }
+        return shouldGroup(join, readColumns)
+                ? join.withInputs(join.left(), new Aggregate(right, readColumns, Map.of()))
+                : join;
+    }
+
+    /** Some value is above, below or unequal to another exactly if the maximum or the minimum is, so one row per key suffices. */
+    private @Nullable Join compareWithExtremes(Join join) {
+        BitSet rightIds = Relations.findOutputs(join.right());
+        List<Expression> conditions = new ArrayList<>(join.conditions());
+        List<Expression> residual = Relations.extract(
+                conditions, condition -> reads(condition, rightIds) && JoinKey.match(condition, rightIds) == null);
+        if (residual.size() != 1
+                || !(residual.getFirst() instanceof Call comparison)
+                || !Comparisons.isComparison(comparison.function())) {
+            return null;
+        }
+        List<Expression> operands = comparison.arguments();
+        int operandIndex = reads(operands.getFirst(), rightIds) ? 0 : 1;
+        List<ColumnReference> keys = listRightColumns(join, conditions);
+        if (!(operands.get(operandIndex) instanceof ColumnReference value)
+                || reads(operands.get(1 - operandIndex), rightIds)
+                || !(keys.isEmpty() || shouldGroup(join, keys))) {
+            return null;
+        }
+        List<Function> extremes = switch (comparison.function()) {
+            case LESS_THAN, LESS_THAN_OR_EQUAL -> List.of(operandIndex == 0 ? Function.MIN : Function.MAX);
+            case GREATER_THAN, GREATER_THAN_OR_EQUAL -> List.of(operandIndex == 0 ? Function.MAX : Function.MIN);
+            default -> List.of(Function.MIN, Function.MAX);
+        };
+        Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
+        extremes.forEach(function -> aggregations.put(columns.create(value), new Aggregation(function, value)));
+        conditions.add(or(aggregations.keySet().stream()
+                .map(extreme -> substitute(comparison, Map.of(value, extreme)))
+                .toList()));
+        return new Join(
+                join.kind(), join.left(), new Aggregate(join.right(), keys, aggregations), conditions, join.mark());
+    }
+
+    /** Returns whether {@code keys} repeat on the right side, unless that is a dimension with a shared image. */
+    private boolean shouldGroup(Join join, List<ColumnReference> keys) {
+        Relation right = join.right();
+        boolean hasDuplicates = estimator.estimateRowCount(right) > 2 * estimator.estimateGroupCount(right, keys)
+                || (right instanceof Scan scan && !estimator.isShareable(scan.table()));
+        boolean isDimension = right instanceof Scan scan
+                && estimator.isShareable(scan.table())
+                && scan.table().rowCount() < Estimator.countLargestTable(join.left());
+        return hasDuplicates && !isDimension && !uniqueKeys.hasAtMostOneMatch(join);
+    }
+
+    private List<ColumnReference> listRightColumns(Join join, List<Expression> conditions) {
+        return columns.list(Relations.intersect(Relations.findIds(conditions), Relations.findOutputs(join.right())));
+    }
+}
