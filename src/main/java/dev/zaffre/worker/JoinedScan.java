@@ -1,5 +1,6 @@
 package dev.zaffre.worker;
 
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.join.JoinIndex;
 import dev.zaffre.columnar.Column;
@@ -43,7 +44,7 @@ final class JoinedScan {
     }
 
     static boolean canAbsorb(BroadcastJoin join, ImageDescriptor image) {
-        if (!image.hasSharedUniqueIntegerKey(join.imageTypes())) {
+        if (!image.hasSharedUniqueIntegerKey(join.imageTypes()) || filtersFlatStrings(join, image)) {
             return false;
         }
         boolean hasCondition = join.buildFilter() != null || join.residual() != null;
@@ -59,6 +60,12 @@ final class JoinedScan {
             default -> false;
         };
     }
+
+/** A scan would test such a string for each fact row, whereas a join operator tests it once for each image row. */
+private static boolean filtersFlatStrings(BroadcastJoin join, ImageDescriptor image) {
+Expression filter = join.buildFilter();
+return filter != null && Expressions.findColumns(filter).stream().anyMatch(column -> join.imageTypes().get(column).getLayout() == Layout.STRING && image.isWideColumn(column));
+}
 
     /** Makes the scan emit what {@code join} would emit for the scan's rows. */
     void absorb(BroadcastJoin join, ImageDescriptor image, JoinIndex index) {
