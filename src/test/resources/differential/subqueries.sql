@@ -41,3 +41,5 @@ SELECT r.id, (SELECT count(*) FROM facts f WHERE f.k = r.k) FROM regions r WHERE
 SELECT o.id FROM orders o JOIN regions r ON r.k = o.k WHERE r.id = 2 AND o.price < (SELECT max(price) FROM facts f WHERE f.k = o.k);
 SELECT o.id, r.id, (SELECT max(f.id) FROM facts f WHERE f.k = o.k) FROM orders o LEFT JOIN regions r ON r.k = o.k AND r.id = 2;
 SELECT a.id FROM facts a WHERE a.id < 4 AND NOT EXISTS (SELECT 1 FROM facts b WHERE b.n = a.n AND b.id > a.id AND b.k < a.k);
+SELECT r.id, t.* FROM (SELECT k, n, sum(price) FROM facts GROUP BY k, n) t JOIN regions r ON r.k = t.k WHERE r.id = 2;
+SELECT t.*, r.id FROM (SELECT k, count(*) FROM facts GROUP BY k) t LEFT JOIN regions r ON r.k = t.k AND r.id = 2;

@@ -12,8 +12,8 @@ import java.util.List;
  * @param columns in the order of the image's specification
  */
 public record ImageDescriptor(List<Integer> keys, List<SectionDescriptor> columns, SectionDescriptor index) {
-/** The bytes of a header and a small dictionary. */
-private static final int MAX_COLUMN_OVERHEAD = 1 << 16;
+    /** The bytes of a header and a small dictionary. */
+    private static final int MAX_COLUMN_OVERHEAD = 1 << 16;
 
     /** Returns the columns, followed by the index. */
     List<SectionDescriptor> listSections() {
@@ -30,10 +30,11 @@ private static final int MAX_COLUMN_OVERHEAD = 1 << 16;
                 && imageTypes.get(keys.getFirst()).getLayout() == Layout.LONG;
     }
 
-/** Returns whether the column at {@code columnIndex} takes more than a word for each row, as strings without codes do. */
-public boolean isWideColumn(int columnIndex) {
-return columns.get(columnIndex).id().size() > (long) Long.BYTES * index.id().index().rowCount() + MAX_COLUMN_OVERHEAD;
-}
+    /** Returns whether the column at {@code columnIndex} takes more than a word for each row, as strings without codes do. */
+    public boolean isWideColumn(int columnIndex) {
+        return columns.get(columnIndex).id().size()
+                > (long) Long.BYTES * index.id().index().rowCount() + MAX_COLUMN_OVERHEAD;
+    }
 
     String getImageId() {
         return index.id().imageId();

@@ -1,9 +1,9 @@
 package dev.zaffre.worker;
 
-import dev.zaffre.columnar.Layout;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.join.JoinIndex;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.ColumnMapper;
 import dev.zaffre.execution.OperatorContext;
@@ -61,11 +61,14 @@ final class JoinedScan {
         };
     }
 
-/** A scan would test such a string for each fact row, whereas a join operator tests it once for each image row. */
-private static boolean filtersFlatStrings(BroadcastJoin join, ImageDescriptor image) {
-Expression filter = join.buildFilter();
-return filter != null && Expressions.findColumns(filter).stream().anyMatch(column -> join.imageTypes().get(column).getLayout() == Layout.STRING && image.isWideColumn(column));
-}
+    /** A scan would test such a string for each fact row, whereas a join operator tests it once for each image row. */
+    private static boolean filtersFlatStrings(BroadcastJoin join, ImageDescriptor image) {
+        Expression filter = join.buildFilter();
+        return filter != null
+                && Expressions.findColumns(filter).stream()
+                        .anyMatch(column -> join.imageTypes().get(column).getLayout() == Layout.STRING
+                                && image.isWideColumn(column));
+    }
 
     /** Makes the scan emit what {@code join} would emit for the scan's rows. */
     void absorb(BroadcastJoin join, ImageDescriptor image, JoinIndex index) {

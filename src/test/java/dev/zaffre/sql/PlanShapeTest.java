@@ -40,6 +40,33 @@ class PlanShapeTest {
     }
 
     @Test
+    void correlatedAggregateReadsOnlyTheKeysOfTheOuterRows() {
+        QueryPlan plan = plan("SELECT sale_id FROM sales s WHERE sale_date = '2026-11-01' AND store_id = 3"
+                + " AND amount > (SELECT avg(amount) FROM sales t WHERE t.customer_id = s.customer_id)");
+
+        assertThat(describeShape(((ImageSpec.QueryImage) plan.images().getFirst()).plan()))
+                .contains("SOURCE: sales, SEMI, Partial -> Gather");
+    }
+
+    @Test
+    void dimensionFilterReducesAnAggregatedProbeSide() {
+        assertThat(describeShape(
+                        "SELECT sku, total FROM (SELECT product_id, sum(amount) AS total FROM sales GROUP BY 1) t"
+                                + " JOIN product USING (product_id) WHERE category = 'c'"))
+                .contains("SOURCE: sales, SEMI, Partial -> Hash");
+    }
+
+    @Test
+    void existenceTestWithAnInequalityKeepsOneRowForEachKey() {
+        assertThat(PlanPrinter.print(
+                                plan(
+                                        "SELECT sale_id FROM sales s WHERE NOT EXISTS"
+                                                + " (SELECT 1 FROM sales t WHERE t.customer_id = s.customer_id AND t.sale_date < s.sale_date)"))
+                        .toString())
+                .contains("[min(");
+    }
+
+    @Test
     void fewGroupsAreCombinedOnTheWayToTheRoot() {
         QueryPlan plan = plan("SELECT channel, avg(amount) FROM sales GROUP BY 1 ORDER BY 2");
 

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Shrinks the right side of a join that only tests whether a match exists. */
 record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+    private static final double MIN_DUPLICATION = 2;
+    /** Testing fewer rows for each key in a shared image is cheaper than aggregating the table for each query. */
+    private static final double MIN_SHARED_DUPLICATION = 16;
+
     Relation shrinkRightSide(Join join) {
         Relation right = join.right();
         List<ColumnReference> readColumns = listRightColumns(join, join.conditions());
@@ -38,7 +42,7 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         if (withExtremes != null) {
             return withExtremes;
         }
-        return shouldGroup(join, readColumns)
+        return shouldGroup(join, readColumns, MIN_DUPLICATION)
                 ? join.withInputs(join.left(), new Aggregate(right, readColumns, Map.of()))
                 : join;
     }
@@ -57,9 +61,10 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         List<Expression> operands = comparison.arguments();
         int operandIndex = reads(operands.getFirst(), rightIds) ? 0 : 1;
         List<ColumnReference> keys = listRightColumns(join, conditions);
+        boolean isShared = join.right() instanceof Scan scan && estimator.isShareable(scan.table());
         if (!(operands.get(operandIndex) instanceof ColumnReference value)
                 || reads(operands.get(1 - operandIndex), rightIds)
-                || !(keys.isEmpty() || shouldGroup(join, keys))) {
+                || !(keys.isEmpty() || shouldGroup(join, keys, isShared ? MIN_SHARED_DUPLICATION : MIN_DUPLICATION))) {
             return null;
         }
         List<Function> extremes = switch (comparison.function()) {
@@ -77,10 +82,11 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
     }
 
     /** Returns whether {@code keys} repeat on the right side, unless that is a dimension with a shared image. */
-    private boolean shouldGroup(Join join, List<ColumnReference> keys) {
+    private boolean shouldGroup(Join join, List<ColumnReference> keys, double minDuplication) {
         Relation right = join.right();
-        boolean hasDuplicates = estimator.estimateRowCount(right) > 2 * estimator.estimateGroupCount(right, keys)
-                || (right instanceof Scan scan && !estimator.isShareable(scan.table()));
+        boolean hasDuplicates =
+                estimator.estimateRowCount(right) > minDuplication * estimator.estimateGroupCount(right, keys)
+                        || (right instanceof Scan scan && !estimator.isShareable(scan.table()));
         boolean isDimension = right instanceof Scan scan
                 && estimator.isShareable(scan.table())
                 && scan.table().rowCount() < Estimator.countLargestTable(join.left());

@@ -18,16 +18,17 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Shrinks a build side to the keys that can be probed. If every probe key occurs in a filtered table, the scan below the
- * build side is semi-joined with that table before it is aggregated or built into an image.
+ * Shrinks an input of a join to the keys that can match. If every key of one side occurs in a filtered table, the scan
+ * below the other side is semi-joined with that table before it is aggregated or built into a private image.
  */
 record SemiJoinReduction(ColumnRegistry columns, Estimator estimator) {
     /** A smaller input is processed faster than another image is built. */
@@ -41,45 +42,62 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator) {
     /** A semi join of {@code target} with {@code source}. */
     private record Reduction(ScanColumn source, ScanColumn target) {}
 
+    /** A join key that is a column on both sides. */
+    private record Equality(ColumnReference left, ColumnReference right) {
+        Equality swapSides() {
+            return new Equality(/* left= */ right, /* right= */ left);
+        }
+    }
+
+    private record InputColumns(List<ColumnReference> left, List<ColumnReference> right) {}
+
     Relation rewrite(Relation relation) {
         Relation rewritten = Relations.mapInputs(relation, this::rewrite);
         if (!(rewritten instanceof Join join)
                 || join.kind().preservesRight()
-                || join.kind() == JoinKind.NULL_AWARE_MARK
-                || (join.right() instanceof Scan scan && estimator.isShareable(scan.table()))) {
+                || join.kind() == JoinKind.NULL_AWARE_MARK) {
             return rewritten;
         }
-        return JoinKey.list(join).stream()
-                .filter(key -> !key.nullSafe())
-                .flatMap(key -> listReductions(join, key))
+        List<Equality> keys = listEqualities(join, key -> !key.nullSafe());
+        boolean sharesImage = join.right() instanceof Scan scan && estimator.isShareable(scan.table());
+        return join.withInputs(
+                dropsUnmatchedRows(join) && isAggregated(join.left())
+                        ? reduce(
+                                join.left(),
+                                join.right(),
+                                keys.stream().map(Equality::swapSides).toList())
+                        : join.left(),
+                sharesImage ? join.right() : reduce(join.right(), join.left(), keys));
+    }
+
+    /** Applies the most selective reduction to {@code input}, which has the right column of each key. */
+    private Relation reduce(Relation input, Relation otherSide, List<Equality> keys) {
+        return keys.stream()
+                .flatMap(key -> listTargets(input, List.of(key.right()))
+                        .flatMap(target -> listSources(otherSide, List.of(key.left()))
+                                .map(source -> new Reduction(source, target))))
                 .filter(this::isWorthwhile)
                 .min(Comparator.comparingDouble(this::estimateRetainedFraction))
-                .<Relation>map(reduction ->
-                        join.withInputs(join.left(), replaceProbeScan(join.right(), applyReduction(reduction))))
-                .orElse(join);
+                .map(reduction -> replaceProbeScan(input, applyReduction(reduction)))
+                .orElse(input);
     }
 
-    private static Stream<Reduction> listReductions(Join join, JoinKey key) {
-        if (!(key.left() instanceof ColumnReference left) || !(key.right() instanceof ColumnReference right)) {
-            return Stream.empty();
-        }
-        ScanColumn target = findTarget(join.right(), right);
-        return target == null
-                ? Stream.empty()
-                : listSources(join.left(), List.of(left)).map(source -> new Reduction(source, target));
+    private static boolean isAggregated(Relation node) {
+        return node instanceof Aggregate
+                || Relations.listInputs(node).stream().limit(1).anyMatch(SemiJoinReduction::isAggregated);
     }
 
-    /** Returns the scan at the start of the probe chain of {@code node}, if a filter on {@code column} commutes down to it. */
-    private static @Nullable ScanColumn findTarget(Relation node, ColumnReference column) {
-        if (node instanceof Scan scan) {
-            return isStoredColumn(scan, column) ? new ScanColumn(scan, column) : null;
-        }
-        boolean commutes = switch (node) {
-            case Filter _, Extend _, Aggregate _ -> true;
-            case Join join -> !join.kind().preservesRight() && !emitsFromRight(join, column);
-            default -> false;
+    /** Returns the columns of the scan that starts the probe chain to which a filter on {@code equalColumns} commutes. */
+    private static Stream<ScanColumn> listTargets(Relation node, List<ColumnReference> equalColumns) {
+        return switch (node) {
+            case Scan scan -> listStoredColumns(scan, equalColumns);
+            case Filter _, Extend _, Aggregate _ ->
+                listTargets(Relations.listInputs(node).getFirst(), equalColumns);
+            case Join join
+            when !join.kind().preservesRight() ->
+                listTargets(join.left(), traceToInputs(join, equalColumns).left());
+            default -> Stream.empty();
         };
-        return commutes ? findTarget(Relations.listInputs(node).getFirst(), column) : null;
     }
 
     /** Returns columns that have every non-NULL value of {@code equalColumns}, which are equal in the rows that matter. */
@@ -89,41 +107,53 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator) {
                 // A filter that can fail must not see more rows than it did.
                 List<Expression> filters = new ArrayList<>(scan.filters());
                 filters.removeIf(Scalars::canFail);
-                yield equalColumns.stream()
-                        .filter(column -> !filters.isEmpty() && isStoredColumn(scan, column))
-                        .map(column -> new ScanColumn(new Scan(scan.table(), scan.columns(), filters), column));
+                yield filters.isEmpty()
+                        ? Stream.empty()
+                        : listStoredColumns(new Scan(scan.table(), scan.columns(), filters), equalColumns);
             }
             case Filter _, Extend _, Aggregate _ ->
                 listSources(Relations.listInputs(node).getFirst(), equalColumns);
-            case Join join when !join.kind().preservesRight() -> listSourcesOfJoin(join, equalColumns);
+            case Join join
+            when !join.kind().preservesRight() -> {
+                InputColumns inputs = traceToInputs(join, equalColumns);
+                yield Stream.concat(listSources(join.left(), inputs.left()), listSources(join.right(), inputs.right()));
+            }
             default -> Stream.empty();
         };
     }
 
-    private static Stream<ScanColumn> listSourcesOfJoin(Join join, List<ColumnReference> equalColumns) {
-        List<ColumnReference> leftColumns = new ArrayList<>(equalColumns);
-        List<ColumnReference> rightColumns = Relations.extract(leftColumns, column -> emitsFromRight(join, column));
-        if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
-            for (JoinKey key : JoinKey.list(join)) {
-                if (key.left() instanceof ColumnReference left && key.right() instanceof ColumnReference right) {
-                    if (leftColumns.contains(left) && !rightColumns.contains(right)) {
-                        rightColumns.add(right);
-                    } else if (rightColumns.contains(right) && !leftColumns.contains(left)) {
-                        leftColumns.add(left);
-                    }
-                }
+    /** Returns the columns of each input of {@code join} that equal {@code equalColumns} in the rows that it emits. */
+    private static InputColumns traceToInputs(Join join, List<ColumnReference> equalColumns) {
+        BitSet rightIds = join.kind().emitsRightColumns() ? Relations.findOutputs(join.right()) : new BitSet();
+        List<ColumnReference> left = new ArrayList<>(equalColumns);
+        List<ColumnReference> right = Relations.extract(left, column -> rightIds.get(column.index()));
+        for (Equality key : listEqualities(join, _ -> dropsUnmatchedRows(join))) {
+            if (left.contains(key.left()) && !right.contains(key.right())) {
+                right.add(key.right());
+            } else if (right.contains(key.right()) && !left.contains(key.left())) {
+                left.add(key.left());
             }
         }
-        return Stream.concat(listSources(join.left(), leftColumns), listSources(join.right(), rightColumns));
+        return new InputColumns(left, right);
     }
 
-    private static boolean emitsFromRight(Join join, ColumnReference column) {
-        return join.kind().emitsRightColumns()
-                && Relations.findOutputs(join.right()).get(column.index());
+    private static List<Equality> listEqualities(Join join, Predicate<JoinKey> isUsable) {
+        return JoinKey.list(join).stream()
+                .filter(isUsable)
+                .filter(key -> key.left() instanceof ColumnReference && key.right() instanceof ColumnReference)
+                .map(key -> new Equality((ColumnReference) key.left(), (ColumnReference) key.right()))
+                .toList();
     }
 
-    private static boolean isStoredColumn(Scan scan, ColumnReference column) {
-        return scan.table().lookupKey() == null && scan.columns().containsKey(column);
+    private static boolean dropsUnmatchedRows(Join join) {
+        return join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
+    }
+
+    private static Stream<ScanColumn> listStoredColumns(Scan scan, List<ColumnReference> candidates) {
+        return candidates.stream()
+                .filter(column ->
+                        scan.table().lookupKey() == null && scan.columns().containsKey(column))
+                .map(column -> new ScanColumn(scan, column));
     }
 
     private boolean isWorthwhile(Reduction reduction) {
