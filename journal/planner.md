@@ -62,7 +62,5 @@ The first query takes 1.6 to 2.5 s, for class loading. Without the tree cache, q
 
 ## Not built
 
-- Shared evaluation of a `WITH` query that is used twice.
-- Semi-join reduction of a private image. A correlated aggregate over a large table groups all of it, although the outer
-  query may need few groups, as in TPC-H Q17 and Q21. All 22 TPC-H queries were planned (Q15 with `WITH` for its view) and
-  have no cross join other than with one row; they were not executed.
+- Shared evaluation of a `WITH` query that is used twice. Its references are made repeatable instead; see
+  [query-shapes.md](query-shapes.md), which also has the results of TPC-H.
