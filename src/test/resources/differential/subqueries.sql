@@ -25,10 +25,12 @@ SELECT (SELECT id FROM regions) FROM singleton;
 WITH some_rows AS (SELECT id, k FROM facts ORDER BY flag LIMIT 40)
 SELECT count(*) FROM some_rows a JOIN some_rows b ON a.id = b.id WHERE a.id IN (SELECT id FROM some_rows);
 
--- NOT IN over a filtered lookup table needs a scan only for NULL.
+-- NOT IN over a filtered lookup table needs a row that passes the filter only for NULL.
+SELECT id, k IN (SELECT id FROM profiles WHERE id > 1) FROM orders WHERE n NOT IN (SELECT id FROM profiles WHERE id > 1) OR flag;
+SELECT id FROM orders WHERE k NOT IN (SELECT id FROM profiles WHERE id > 1);
 SELECT id FROM orders WHERE k IS NOT NULL AND k NOT IN (SELECT id FROM profiles WHERE flag);
 -- error: UNSUPPORTED
-SELECT id FROM orders WHERE nullif(id, id) NOT IN (SELECT id FROM profiles WHERE flag);
+SELECT id FROM orders WHERE nullif(id, id) NOT IN (SELECT id FROM profiles WHERE id < -1000);
 
 -- An existence test with one inequality compares with the extremes of each key.
 SELECT a.id FROM orders a WHERE NOT EXISTS (SELECT 1 FROM facts b WHERE b.k = a.k AND b.sold_on < a.sold_on);

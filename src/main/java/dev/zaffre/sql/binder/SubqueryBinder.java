@@ -8,6 +8,7 @@ import static dev.zaffre.sql.logical.Scalars.or;
 import static dev.zaffre.sql.logical.Scalars.test;
 import static dev.zaffre.sql.logical.SqlErrors.invalid;
 import static dev.zaffre.sql.logical.SqlErrors.unsupported;
+import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
@@ -36,9 +37,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Replaces subqueries with joins on top of the relations that they are evaluated for. */
 final class SubqueryBinder {
+    private static final int KEY_SAMPLE_SIZE = 20_000;
+
     private final BindContext context;
     private final ColumnRegistry columns;
     /** One relation, or the two sides of an outer join whose condition is being bound. */
@@ -86,21 +90,54 @@ final class SubqueryBinder {
         Expression isTrue = bindExists(new Filter(query, Scalars.toConjuncts(comparison)));
         Expression isUnknown =
                 key != null && lookup != null && parts.inline(key.right()).equals(lookup.findLookupKey())
-                        ? testNullKey(key.left(), lookup, parts.conjuncts())
+                        ? Scalars.choose(
+                                test(ScalarFunction.IS_NULL, key.left()),
+                                testHasRows(lookup, parts.conjuncts(), key.left()),
+                                Scalars.FALSE)
                         : bindExists(new Filter(query, Scalars.toConjuncts(test(ScalarFunction.IS_NULL, comparison))));
         return or(List.of(isTrue, and(List.of(isUnknown, NULL_BOOLEAN))));
     }
 
-    /** A comparison of NULL with the keys of a lookup table is unknown if any row passes {@code filters}, which takes a scan. */
-    private static Expression testNullKey(Expression value, Scan lookup, List<Expression> filters) {
-        Expression hasRows = filters.isEmpty()
-                ? Literal.of(Type.BOOLEAN, lookup.table().rowCount() > 0)
-                : Scalars.raise(
-                        Type.BOOLEAN,
-                        ErrorCode.UNSUPPORTED,
-                        "Comparing NULL with the filtered keys of the lookup table '"
-                                + lookup.table().name() + "' requires a scan. Exclude NULL or use EXISTS");
-        return Scalars.choose(test(ScalarFunction.IS_NULL, value), hasRows, Scalars.FALSE);
+    /**
+     * Returns whether any row of {@code lookup} passes {@code filters}, which decides a comparison of NULL with its keys. The
+     * table cannot be scanned, so the result is an error unless a sample of {@code probeKey} finds such a row.
+     */
+    private Expression testHasRows(Scan lookup, List<Expression> filters, Expression probeKey) {
+        if (filters.isEmpty()) {
+            return Literal.of(Type.BOOLEAN, lookup.table().rowCount() > 0);
+        }
+        Expression error = Scalars.raise(
+                Type.BOOLEAN,
+                ErrorCode.UNSUPPORTED,
+                "Comparing NULL with the filtered keys of the lookup table '"
+                        + lookup.table().name() + "' requires a scan. Exclude NULL or use EXISTS");
+        Scan source = inputs.stream()
+                .flatMap(input -> findStoredScans(input, probeKey))
+                .findFirst()
+                .orElse(null);
+        Relation passingRows = new Filter(lookup, filters);
+        if (source == null
+                || Scalars.canFail(probeKey)
+                || filters.stream().anyMatch(Scalars::canFail)
+                || !Decorrelator.findFreeIds(passingRows).isEmpty()) {
+            return error;
+        }
+        Map<ColumnReference, ColumnReference> copies = new LinkedHashMap<>();
+        Relation sample = new Sort(Relations.copyScan(source, columns, copies), List.of(), 0, KEY_SAMPLE_SIZE);
+        Expression isMatch = test(
+                ScalarFunction.EQUAL, Scalars.substitute(probeKey, copies), requireNonNull(lookup.findLookupKey()));
+        return Scalars.choose(
+                bindExists(new Join(JoinKind.SEMI, sample, passingRows, List.of(isMatch))), Scalars.TRUE, error);
+    }
+
+    /** Returns the scans of stored tables below {@code relation} that have the columns of {@code value}. */
+    private static Stream<Scan> findStoredScans(Relation relation, Expression value) {
+        if (relation instanceof Scan scan) {
+            return Stream.of(scan)
+                    .filter(_ ->
+                            scan.table().lookupKey() == null && Scalars.readsOnly(value, Relations.findOutputs(scan)));
+        }
+        return Relations.listInputs(relation).stream().flatMap(input -> findStoredScans(input, value));
     }
 
     private Expression bindNullAwareMark(JoinKey key, Relation query) {
