@@ -46,5 +46,9 @@ A2 merged 2.8M groups at the reducers, looked each up, and kept a twelfth. `Look
 first. `worker_cpu_ms` went from 3,050 to 3,300 (two runs) to 2,360 to 2,820 (two runs).
 
 Tried and dropped: keeping the partial table cache-sized when its hit rate stops rising, as it does for skewed keys. The
-rows that it no longer merged cost as much in the exchange and the lookup: 2,590 to 3,520. A2 is still the most expensive
+rows that it no longer merged cost as much in the exchange and the lookup: 2,590 to 3,520. Also measured, with a spelling of A2 that
+keeps the lookup in the scan tasks: 1,350 ms of worker CPU against 1,750 to 1,980 on three workers. Not adopted: every worker
+then caches every customer, which is the plan that does not scale, and the planner does not know the cluster's size.
+
+A2 is still the most expensive
 query of the mix. Its profile is led by cache misses in the lookup cache and in the partial aggregation.

@@ -1,40 +1,59 @@
 package dev.zaffre.storage.manifest;
 
+import com.fasterxml.jackson.core.JacksonException;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
+import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** The file format of catalogs, manifests and file indexes: a format version, a CRC32C and a record in Smile. */
+/** The file format of catalogs, manifests and file indexes: a CRC32C of the rest, a format version and a record in Smile. */
 public final class MetadataCodec {
     private static final int FORMAT_VERSION = 1;
+    private static final int CHECKSUM_SIZE = 4;
     private static final int HEADER_SIZE = 8;
 
     private MetadataCodec() {}
 
     public static byte[] encode(Record value) throws IOException {
         byte[] body = Json.BINARY.writeValueAsBytes(value);
-        return ByteBuffer.allocate(HEADER_SIZE + body.length)
+        ByteBuffer bytes = ByteBuffer.allocate(HEADER_SIZE + body.length)
+                .putInt(0)
                 .putInt(FORMAT_VERSION)
-                .putInt(computeChecksum(body, 0))
-                .put(body)
-                .array();
+                .put(body);
+        return bytes.putInt(0, computeChecksum(bytes.array())).array();
     }
 
+    /**
+     * Throws IOException if {@code bytes} are damaged, so that a replica can replace them. Intact bytes that another release
+     * wrote may be the only record of a table, so they are INVALID_CONFIGURATION, which stops a starting node.
+     */
     public static <T extends Record> T decode(byte[] bytes, Class<T> recordClass) throws IOException {
         ByteBuffer header = ByteBuffer.wrap(bytes);
-        if (bytes.length < HEADER_SIZE || header.getInt(4) != computeChecksum(bytes, HEADER_SIZE)) {
+        if (bytes.length < HEADER_SIZE || header.getInt(0) != computeChecksum(bytes)) {
             throw new IOException("the " + bytes.length + " bytes do not match their checksum");
         }
-        if (header.getInt(0) != FORMAT_VERSION) {
-            throw new IOException("the format version is " + header.getInt(0) + ", expected " + FORMAT_VERSION);
+        int version = header.getInt(CHECKSUM_SIZE);
+        if (version != FORMAT_VERSION) {
+            throw createFormatError(recordClass, "the format version is " + version + ", expected " + FORMAT_VERSION);
         }
-        return Json.BINARY.readValue(bytes, HEADER_SIZE, bytes.length - HEADER_SIZE, recordClass);
+        try {
+            return Json.BINARY.readValue(bytes, HEADER_SIZE, bytes.length - HEADER_SIZE, recordClass);
+        } catch (JacksonException e) {
+            throw createFormatError(recordClass, e.getOriginalMessage());
+        }
     }
 
-    private static int computeChecksum(byte[] bytes, int offset) {
+    private static ZaffreException createFormatError(Class<?> recordClass, String reason) {
+        return new ZaffreException(
+                ErrorCode.INVALID_CONFIGURATION,
+                "A stored " + recordClass.getSimpleName() + " was written by another release of Zaffre: " + reason);
+    }
+
+    private static int computeChecksum(byte[] bytes) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, bytes.length - offset);
+        checksum.update(bytes, CHECKSUM_SIZE, bytes.length - CHECKSUM_SIZE);
         return (int) checksum.getValue();
     }
 }
