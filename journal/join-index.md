@@ -40,7 +40,7 @@ Time in workers' tasks for one warm query (`worker_cpu_ms`, median):
 Cost: the first query over a row group probes all its rows, not only those that pass its filters, and each joined column
 takes 1 to 4 bytes a row of the column cache. `worker.join_index=off` switches it off. The cold cost was not measured alone.
 
-# Filtering by a lookup before the merge
+## Filtering by a lookup before the merge
 
 A2 merged 2.8M groups at the reducers, looked each up, and kept a twelfth. `LookupBeforeMerge` looks the partial groups up
 first. `worker_cpu_ms` went from 3,050 to 3,300 (two runs) to 2,360 to 2,820 (two runs).

@@ -21,7 +21,7 @@ order), and unchecked old splits would mix two executions.
 What it gives up against source positions: if a profile changes within the already spooled part of an unfinished split, the
 query fails although it could have gone on.
 
-# Suspicion before death
+## Suspicion before death
 
 One timeout cannot serve both needs: dashboards must move within about a second of a pause, and a query whose only replica is
 on the paused worker should wait. So after 1 s of silence a query moves only if a layout without that worker exists and the

@@ -1,4 +1,6 @@
-# Time slices
+# Scheduling
+
+## Time slices
 
 Problem: A1's sums led its profile after the join index, although its 20,000 groups (1 MB) fit the L2 cache. With 1 ms
 slices and one queue, a task that could go on woke an idle thread, which took it to another core; and on a busy worker two
@@ -19,7 +21,7 @@ Process CPU of the workers for one warm query on `host`, in ms, two runs each on
 A2's tables exceed the cache either way. Its latency rose from 196 to 332 ms in the runs that shared their cores, and did
 not change on the 8 free ones (298 and 339 ms before, 295 and 332 ms after).
 
-# Long queries under a backlog
+## Long queries under a backlog
 
 Problem: on idle cores, `steady` from a cold start met its dashboard target, but with two of three seeds analysts were
 refused for 90 s and more. Twenty exports start at once. In round robin they all held their sort memory until the last one
