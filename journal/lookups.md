@@ -66,6 +66,21 @@ then plain linear probing, left a fifth of the time in probes that ran past the 
 The profile also showed that rounding a capacity up put a grown table over its budget, which shrank it again: 10% of
 the task's time with a full cache.
 
+## Repeated on cores that nothing else used
+
+The other cores of the machine were still busy (load average 20 to 30). One string column; one run of each unless stated.
+
+| measurement | target | measured |
+| --- | --- | --- |
+| 50,000 keys, one task, 5 ms: p50 / p99 | 7.5 / 12 ms | 20.2 to 21.4 / 51 to 59 ms (three runs) |
+| The same with no latency | | 16.9 / 39 ms |
+| 50,000 keys over four tasks, 5 ms and no latency | | 12.4 / 36 ms and 11.1 / 30 ms |
+| Wait that the 5 ms add, one task | 1.1 round trips | 0.9 |
+| All misses, keys/s per core of process CPU | 5M | 1.0M on the first pass, then 1.8M to 2.8M |
+
+The round trip is paid once. The batch is bound by CPU, about 350 ns for each missed key, spread over the cache's table,
+the codec and the transport, with no single frame above 6% of the profile.
+
 ## Not tried
 
 - Not caching keys that a bulk query misses once, which would remove both table searches from the all-miss path.

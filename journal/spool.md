@@ -79,3 +79,14 @@ These choices come from reasoning and tests, not from timings.
   progress at limits of 0, with a full disk, and whatever other clients do; the model test checks this.
 - A fetch beyond the current end discards skipped rows only once space is short, so that an offset that turns out to be
   past the end does not destroy the result.
+
+## Repeated on cores that nothing else used
+
+`SpoolBenchmark` on eight free cores, with other cores busy; median and range of five runs. "Disk" is the page cache.
+
+| measure | target | from memory | from disk |
+| --- | --- | --- | --- |
+| One client, Arrow, 100,000-row pages | 60% of loopback | 2.45 GB/s (1.56 to 2.54) | 2.72 GB/s (2.02 to 2.97) |
+| Loopback, in the same run | | 2.30 GB/s (2.13 to 2.50) | |
+| One client, JSON | 3M rows/s | 7.7M (6.1 to 8.4) | 6.0M (5.4 to 7.2) |
+| 1,000 rows with 600 open cursors, p99 (three runs) | 2 ms | | JSON 0.89 to 1.14 ms, Arrow 0.50 to 0.77 ms |

@@ -1,0 +1,13 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, and what failed. Entries describe the time of
+the decision; `docs/` describes the product. Most figures here come from a heavily shared machine, and say so.
+
+| area | entries |
+| --- | --- |
+| Reference point | [Baseline](baseline.md), [dataset and oracle](dataset-and-oracle.md), [HTTP client](http-client.md) |
+| Engine | [Execution model](execution-model.md), [scheduling](scheduling.md), [expressions](expression-evaluation.md), [aggregation](aggregation.md), [sort](sort.md), [large ORDER BY](large-order-by.md), [cold start](cold-start.md) |
+| SQL | [Planner](planner.md), [differential test](differential-test.md), [other query shapes](query-shapes.md) |
+| Joins | [Broadcast images](broadcast.md), [join index](join-index.md), [lookups](lookups.md) |
+| Data movement | [Storage](storage.md), [transport](transport.md), [spool](spool.md), [Flight SQL](flight-sql.md) |
+| Failures | [Resuming and failure detection](resuming.md), [draining](draining.md), [known faults](known-faults.md), [promise audit](promise-audit.md) |
