@@ -49,12 +49,13 @@ Local runs used the `small` dataset on 14 cores of a shared machine, at load ave
 | 5 | 5 workers of 96MB, `exchange.fan_in=2` | Kills and pauses, up to 2 s | 2,393 | 72 | None |
 | 6 | 3 workers, 2 coordinators, table replacements | Default, overlapping, up to 1.5 s | 8,872 | 65 | V9, V10 |
 | 7 | 4 workers, 2 coordinators, `exchange.fan_in=2`, 2 s leases | Pauses, overlapping, up to 3 s | 5,718 | 312 | None |
+| 8 | 4 workers, 2 coordinators, 128MB spool, the last build | Default | 9,476 | 13 | None |
 | 11 | 13 machines | Partitions, packet loss, power loss, full disks | 44,296 | 16 | V5, V6, V7 |
 | 11 again | | | 45,392 | 16 | None |
 | 12 | 13 machines | A worker killed, paused or cut off | | | V8: no tables, so the run is void |
 | 12 | 13 machines, shorter schedule | | 22,161 | 9 | None |
 
-That is 173,702 queries and 629 faults, on several builds, half of the faults being short pauses. No row, page size or end
+That is 183,178 queries and 642 faults, on several builds, half of the faults being short pauses. No row, page size or end
 flag was wrong, and no request hung. The machines cost 19.5 core-hours; `docs/guarantees.md` has their figures.
 
 ## Findings
@@ -66,14 +67,14 @@ flag was wrong, and no request hung. The machines cost 19.5 core-hours; `docs/gu
 | V3 | A busy worker was dropped, about 300 dashboards failed, and 17 releases were late | Probably heartbeats that waited behind other messages | Changed; not seen again |
 | V4 | Dashboards were `BUSY` with 80 of 900 MB in use | Reservations of 2 MB for each task, and time lost to a fault counted as waiting for memory | Fixed; 70 refusals remain after a cold start of all workers |
 | V5 | A worker's return raised the dashboard p50 to 4 s for 10 s; its death had cost 0.3 s at p99 | A cold JVM got its full share at once | Fixed |
-| V6 | One worker cut off from its peers stalled all dashboards (p99 14.5 s) and failed 5 queries | Its reports made the coordinator avoid all the healthy workers | Fixed: 2.3 s |
+| V6 | One worker cut off from its peers stalled all dashboards (p99 14.5 s) and failed 3 queries | Its reports made the coordinator avoid all the healthy workers | Fixed: 2.3 s |
 | V7 | After all workers restarted, 8 queries failed and 338 releases were late | Busy peers missed pings | Fixed |
 | V8 | A newer build on old disks served an empty catalog | A catalog that did not parse was treated as absent | Fixed; not audited again |
 | V9 | `INVALID_SQL: Table 'customer_profile' not found` | The coordinator started while the lookup store was down | Open |
 | V10 | Two exports failed with `DATA_UNAVAILABLE` although disks were lost one at a time | Their table version had been replaced, and its files were not copied again | Open |
 
 The warm-up that came with the fix of V5 has a cost. A worker with 2 cores now serves after 10 to 14 s instead of 3 to 5,
-which is longer than a query waits, so the same power loss of all workers failed 302 queries instead of 11.
+which is longer than a query waits, so the same power loss of all workers failed 302 queries instead of 13.
 
 Setting up the machines needed only documented commands: `generate --shard` on each worker, the node commands with a secret,
 and `table add --on-workers`. A worker that cannot start on a full disk prints `No space left on device` without a path.
