@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.SqlErrors.unsupported;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
@@ -16,6 +15,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.parser.QueryParser;
 import dev.zaffre.sql.parser.Token;
+import dev.zaffre.sql.parser.UnknownTableException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -54,8 +54,7 @@ final class MetadataStatements {
         TableSchema table = tables.stream()
                 .filter(candidate -> candidate.name().equalsIgnoreCase(name.text()))
                 .findFirst()
-                .orElseThrow(() ->
-                        name.position().createError(ErrorCode.INVALID_SQL, "Table '" + name.text() + "' not found"));
+                .orElseThrow(() -> new UnknownTableException(name.position(), "Table '" + name.text() + "' not found"));
         QueryParser.requireReadable(table);
         return createPlan(
                 List.of(new Column("column_name", Type.VARCHAR), new Column("column_type", Type.VARCHAR)),

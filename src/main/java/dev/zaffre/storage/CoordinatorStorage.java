@@ -229,7 +229,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 || now - cachedPlan.creationNanos() > PLAN_LIFETIME_NANOS) {
             Set<String> drainedIds = tables.getState().drainedWorkerIds();
             cachedPlan = new CachedPlan(
-                    new ReplicaPlan(tables.listManifests(), drainedIds, holdings, restoreDelay), tables, now);
+                    new ReplicaPlan(pins.listManifestsInUse(tables), drainedIds, holdings, restoreDelay), tables, now);
         }
         return cachedPlan.plan();
     }

@@ -2,12 +2,15 @@ package dev.zaffre.storage;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.replica.CatalogStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The current tables of a coordinator, and the earlier ones that queries still use. Thread-safe. */
@@ -72,6 +75,14 @@ final class TablePins {
         if (decrementPinCount(tables)) {
             retirementListener.run();
         }
+    }
+
+    /** Returns the manifests of {@code tables}, followed by those of the other pinned sets. */
+    synchronized List<Manifest> listManifestsInUse(TableSet tables) {
+        return Stream.concat(Stream.of(tables), pinCounts.keySet().stream())
+                .distinct()
+                .flatMap(set -> set.listManifests().stream())
+                .toList();
     }
 
     /** Returns whether the file belongs to a current or a pinned table. */

@@ -15,7 +15,10 @@ import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,6 +202,29 @@ class RecoveryTest {
         }
         assertThat(sortedRows.equals(QueryRows.fetchAll(client, sorted))).isTrue();
         waitUntilWorkersAreIdle();
+    }
+
+    @Test
+    void anUnknownTableIsRetryableUntilTheLookupStoreHasAnswered() throws IOException {
+        int closedPort;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            closedPort = socket.getLocalPort();
+        }
+        Files.createDirectories(stateDirectory.resolve("data"));
+        cluster = TestCluster.start(
+                stateDirectory.resolve("data"),
+                stateDirectory,
+                1,
+                List.of(),
+                Map.of("lookup.endpoints", "127.0.0.1:" + closedPort));
+        client = new ZaffreClient(List.of(URI.create(cluster.getUrl())));
+
+        assertThatThrownBy(() -> QueryRows.fetchAll(client, "SELECT * FROM profiles WHERE id = 1"))
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.LOOKUP_FAILED));
+        assertThatThrownBy(() -> QueryRows.fetchAll(client, "SELECT missing_column"))
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_SQL));
     }
 
     private void startCluster(Map<String, String> settings) {

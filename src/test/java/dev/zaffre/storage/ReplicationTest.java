@@ -150,6 +150,20 @@ class ReplicationTest {
     }
 
     @Test
+    void lostCopiesOfAPinnedVersionAreRestored() throws IOException {
+        cluster.startNodes(3);
+        try (TableSnapshot pinned = cluster.getWriter().pinTables()) {
+            changeTable(Action.REPLACE, "t", 1_000);
+            for (String workerId : List.of("worker-0", "worker-1", "worker-2")) {
+                cluster.stopNode(workerId);
+                cluster.eraseDisk(workerId);
+                restartWorker(workerId);
+            }
+            assertThat(cluster.readTable(pinned, "t")).isEqualTo(createRows(0));
+        }
+    }
+
+    @Test
     void pinnedVersionOutlivesAReplacementOnEveryCoordinator() {
         cluster.startNodes(3);
         CoordinatorStorage reader = cluster.startCoordinator("coordinator-1");

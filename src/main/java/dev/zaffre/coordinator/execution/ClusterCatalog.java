@@ -2,10 +2,13 @@ package dev.zaffre.coordinator.execution;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.ImageDirectory;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.parser.UnknownTableException;
 import dev.zaffre.storage.TableSnapshot;
 import java.util.List;
 import java.util.function.Supplier;
@@ -28,7 +31,19 @@ final class ClusterCatalog implements Catalog {
 
     /** Runs {@code planning}, during which this catalog answers from {@code tables}. */
     <T> T planWith(TableSnapshot tables, Supplier<T> planning) {
-        return ScopedValue.where(PINNED_TABLES, tables).call(planning::get);
+        boolean isComplete = lookups.isReady();
+        try {
+            return ScopedValue.where(PINNED_TABLES, tables).call(planning::get);
+        } catch (UnknownTableException e) {
+            if (isComplete) {
+                throw e;
+            }
+            throw new ZaffreException(
+                    ErrorCode.LOOKUP_FAILED,
+                    e.getMessage()
+                            + ". It may be in the lookup store, which has not answered since the coordinator started",
+                    e);
+        }
     }
 
     @Override

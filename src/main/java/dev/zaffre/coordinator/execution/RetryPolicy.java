@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, for the failures of one plan's attempts in turn, whether and when to try again. */
 final class RetryPolicy {
-    /** How long a query waits for a worker or a file to come back; a restart takes less. */
-    static final Duration MAX_OUTAGE = Duration.ofSeconds(12);
+    /** How long a query waits for a worker or a file to come back. With the lease timeout before it, it stays below 30 s. */
+    static final Duration MAX_OUTAGE = Duration.ofSeconds(16);
     /** An attempt that ran this long shows that the cluster works, so its failure starts a new outage. */
     private static final Duration HEALTHY_RUN_TIME = Duration.ofSeconds(15);
 

@@ -103,9 +103,7 @@ public final class QueryParser {
             RelationConverter converter = new RelationConverter(validator, catalogReader);
             return new Tree(converter.convert(query), converter.getRepeatedNodes(), columnNames.listNames(query));
         } catch (CalciteContextException e) {
-            throw source.getToken(e.getPosLine())
-                    .position()
-                    .createError(ErrorCode.INVALID_SQL, describeValidationError(e));
+            throw toValidationError(e, source.getToken(e.getPosLine()).position());
         }
     }
 
@@ -125,7 +123,10 @@ public final class QueryParser {
         }
     }
 
-    private static String describeValidationError(CalciteContextException error) {
-        return String.valueOf(requireNonNull(error.getCause()).getMessage()).replaceFirst("^Object '", "Table '");
+    private static ZaffreException toValidationError(CalciteContextException error, Position position) {
+        String message = String.valueOf(requireNonNull(error.getCause()).getMessage());
+        return message.startsWith("Object '")
+                ? new UnknownTableException(position, message.replaceFirst("Object", "Table"))
+                : position.createError(ErrorCode.INVALID_SQL, message);
     }
 }

@@ -22,6 +22,7 @@ public final class ReplicaPlan {
     private final Map<Long, List<String>> assignedWorkersByFileId = new HashMap<>();
     private final Map<String, List<Long>> fileIdsByWorkerId = new HashMap<>();
 
+    /** If several of {@code manifests} list a file, the first one places it. */
     public ReplicaPlan(
             Collection<Manifest> manifests, Set<String> drainedWorkerIds, Holdings holdings, Duration restoreDelay) {
         this.holdings = holdings;
@@ -35,7 +36,9 @@ public final class ReplicaPlan {
                 long remainingCount = entry.workerIds().stream()
                         .filter(workerId -> !holdings.isLost(workerId, restoreDelay))
                         .count();
-                assignedWorkersByFileId.put(fileId, entry.workerIds());
+                if (assignedWorkersByFileId.putIfAbsent(fileId, entry.workerIds()) != null) {
+                    continue;
+                }
                 addTargets(fileId, entry.workerIds());
                 if (remainingCount < manifest.replicaCount()) {
                     addTargets(fileId, selectSubstitutes(entry, workerIds, manifest.replicaCount() - remainingCount));
@@ -52,7 +55,7 @@ public final class ReplicaPlan {
                 .toList();
     }
 
-    /** Returns whether the file is current, and every worker that it is assigned to holds it, so this one need not. */
+    /** Returns whether the file is in use, and every worker that it is assigned to holds it, so this one need not. */
     public boolean isSurplus(String workerId, long fileId) {
         List<String> assignedWorkerIds = assignedWorkersByFileId.get(fileId);
         return assignedWorkerIds != null
