@@ -133,3 +133,9 @@ while the coordinator still reaches the source, is not given another source.
 A strict limit would verify and map an oversized image again for each query. A section is therefore kept for
 `broadcast.retention` after its last use. Bytes beyond the limit are page cache that the kernel can reclaim.
 `zaffre_cache_bytes` first counted mapped files up to the limit, which hid the excess; they now have their own metric.
+
+## All product columns on 4 GiB workers
+
+On three machines with one core and 4 GiB each, 20M sales were joined with every column of the 12M products, and the result
+matched DuckDB. There was one build and one load on each worker, and each other worker received 1,209 MB. The first run took
+77 s, the build included, and the second 8.3 s.

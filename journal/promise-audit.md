@@ -58,6 +58,13 @@ Local runs used the `small` dataset on 14 cores of a shared machine, at load ave
 That is 183,178 queries and 642 faults, on several builds, half of the faults being short pauses. No row, page size or end
 flag was wrong, and no request hung. The machines cost 19.5 core-hours; `docs/guarantees.md` has their figures.
 
+After the last fixes, a second auditor repeated three runs unchanged on commit `03ff0e5`, on 11 cores each, and found no
+violation: seed 6 (8,902 queries, 99 faults), seed 8 (9,467 and 13) and seed 3 (4,717 and 17). `saturation` on `small`
+completed 68,209 queries with no failure or refusal, and none of 862 checked answers was wrong.
+
+One check outside the audit, on four machines: a replacement, a drop and an addition were confirmed, all machines lost power
+about a second later, and the writer's directory was erased. All three changes survived, and a query matched DuckDB.
+
 ## Findings
 
 | | symptom | cause | state |
@@ -70,11 +77,12 @@ flag was wrong, and no request hung. The machines cost 19.5 core-hours; `docs/gu
 | V6 | One worker cut off from its peers stalled all dashboards (p99 14.5 s) and failed 3 queries | Its reports made the coordinator avoid all the healthy workers | Fixed: 2.3 s |
 | V7 | After all workers restarted, 8 queries failed and 338 releases were late | Busy peers missed pings | Fixed |
 | V8 | A newer build on old disks served an empty catalog | A catalog that did not parse was treated as absent | Fixed; not audited again |
-| V9 | `INVALID_SQL: Table 'customer_profile' not found` | The coordinator started while the lookup store was down | Open |
-| V10 | Two exports failed with `DATA_UNAVAILABLE` although disks were lost one at a time | Their table version had been replaced, and its files were not copied again | Open |
+| V9 | `INVALID_SQL: Table 'customer_profile' not found` | The coordinator started while the lookup store was down | Fixed: the case recurred and gave `LOOKUP_FAILED` |
+| V10 | Two exports failed with `DATA_UNAVAILABLE` although disks were lost one at a time | Their table version had been replaced, and its files were not copied again | Fixed, with a test; not seen again, but its trigger may not have recurred |
 
 The warm-up that came with the fix of V5 has a cost. A worker with 2 cores now serves after 10 to 14 s instead of 3 to 5,
-which is longer than a query waits, so the same power loss of all workers failed 302 queries instead of 13.
+which is longer than a query waits, so the same power loss of all workers failed 302 queries instead of 13. A query now
+waits 16 s instead of 12; that fault was not run again.
 
 Setting up the machines needed only documented commands: `generate --shard` on each worker, the node commands with a secret,
 and `table add --on-workers`. A worker that cannot start on a full disk prints `No space left on device` without a path.
