@@ -33,3 +33,5 @@ Three changes, made together and not measured one by one:
 - The last level is first come, first served in turns of 5 s, so exports end one after the other.
 - A query that scans over 2M rows on a worker starts at level 2. Before, a dashboard that had to decode cold columns passed
   60 ms and then waited behind every older analyst query; under overload its p99 was 2.5 s.
+
+With all three, on idle cores and the same seeds, nothing was refused and the analysts' first page had a p99 of 0.9 to 1.2 s.
