@@ -2,13 +2,22 @@ package dev.zaffre.common;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Combines and reads futures. */
 public final class Futures {
     private Futures() {}
+
+    /** Returns the future of {@code key} in {@code cache}. {@code fetcher} replaces one that is missing or has failed. */
+    public static <K, V> CompletableFuture<V> getOrFetch(
+            Map<K, CompletableFuture<V>> cache, K key, Supplier<CompletableFuture<V>> fetcher) {
+        return cache.compute(
+                key, (_, cached) -> cached == null || cached.isCompletedExceptionally() ? fetcher.get() : cached);
+    }
 
     /** Returns a future that completes after the last of {@code futures}, and fails if any has failed. */
     public static CompletableFuture<Void> whenAllEnd(Collection<? extends CompletableFuture<?>> futures) {

@@ -20,6 +20,12 @@ public final class Timers {
      */
     @CanIgnoreReturnValue
     public static Future<?> scheduleRepeatedly(ScheduledExecutorService executor, Duration interval, Runnable task) {
+        return scheduleRepeatedly(executor, interval, interval, task);
+    }
+
+    /** The same, with the first run after {@code firstDelay}. */
+    public static Future<?> scheduleRepeatedly(
+            ScheduledExecutorService executor, Duration firstDelay, Duration interval, Runnable task) {
         Runnable loggingTask = () -> {
             try {
                 task.run();
@@ -28,6 +34,6 @@ public final class Timers {
             }
         };
         return executor.scheduleWithFixedDelay(
-                loggingTask, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+                loggingTask, firstDelay.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
     }
 }

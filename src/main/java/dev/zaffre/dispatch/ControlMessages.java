@@ -11,6 +11,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanStatistics;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
+import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.time.Duration;
@@ -28,8 +29,8 @@ public final class ControlMessages {
     public static final RequestType<Join, Empty> JOIN = new RequestType<>("control.join", Join.class, Empty.class);
 
     /** Worker to coordinator. */
-    public static final RequestType<Heartbeat, Empty> HEARTBEAT =
-            new RequestType<>("control.heartbeat", Heartbeat.class, Empty.class);
+    public static final RequestType<Heartbeat, HeartbeatPeriod> HEARTBEAT =
+            new RequestType<>("control.heartbeat", Heartbeat.class, HeartbeatPeriod.class);
 
     /** Worker to coordinator, once for each view. It fails unless the caller's connection is a member of the view. */
     public static final RequestType<ViewId, Members> GET_MEMBERS =
@@ -70,7 +71,17 @@ public final class ControlMessages {
      * @param memoryPressure asks for as few tasks as possible
      * @param stopping asks for no work that another worker could do
      */
-    public record Heartbeat(boolean memoryPressure, boolean stopping, long taskCount, long memoryBytes) {}
+    public record Heartbeat(boolean memoryPressure, boolean stopping, long taskCount, long memoryBytes) {
+        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0);
+
+        /** Returns whether the coordinator would place work differently than after {@code previous}. */
+        public boolean changesPlacement(Heartbeat previous) {
+            return memoryPressure != previous.memoryPressure || stopping != previous.stopping;
+        }
+    }
+
+    /** The next heartbeat is due after {@code intervalCount} times {@code cluster.heartbeat_interval}. */
+    public record HeartbeatPeriod(int intervalCount) {}
 
     public record ViewId(long viewId) {}
 
@@ -88,6 +99,8 @@ public final class ControlMessages {
      * @param coordinator the incarnation of the attempt's coordinator
      * @param workers the bytes of a BitSet of the workers that have tasks
      * @param column the fraction of each range at which its relay is
+     * @param batched whether the attempt's small messages wait to share packets with those of others
+     * @param senderIndex the sender's index in the view, or {@link TaskLayout#COORDINATOR}
      */
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
     public record Start(
@@ -97,9 +110,15 @@ public final class ControlMessages {
             WorkerGrid grid,
             byte[] workers,
             double column,
+            boolean batched,
+            int senderIndex,
             int depth) {
-        Start withDepth(int childDepth) {
-            return new Start(attemptId, coordinator, viewId, grid, workers, column, childDepth);
+        Start forChild(int parentIndex, int childDepth) {
+            return new Start(attemptId, coordinator, viewId, grid, workers, column, batched, parentIndex, childDepth);
+        }
+
+        public Priority getPriority() {
+            return batched ? Priority.BATCHED : Priority.CONTROL;
         }
     }
 

@@ -9,7 +9,9 @@ public final class DispatchSettings {
     public static final Setting<Integer> BATCH_SIZE = Setting.ofInteger(
             "execution.batch_size", "The most rows that an operator handles at a time.", 1, 16_384, _ -> 4096);
     public static final Setting<Duration> HEARTBEAT_INTERVAL = Setting.ofDuration(
-            "cluster.heartbeat_interval", "How often a worker reports to each coordinator.", "200ms");
+            "cluster.heartbeat_interval",
+            "How often a worker reports to each coordinator. Every 128 workers add one interval, up to cluster.suspicion_timeout, and delay suspicion as much.",
+            "200ms");
     public static final Setting<Duration> SUSPICION_TIMEOUT = Setting.ofDuration(
             "cluster.suspicion_timeout",
             "Silence after which a worker's queries move to replicas, where that is safe.",

@@ -8,7 +8,6 @@ import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerGrid;
 import dev.zaffre.dispatch.layout.WorkerGrid.Range;
 import dev.zaffre.transport.Connection;
-import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.RequestType;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 
 /**
  * One node's children in the tree that carries the control messages of an attempt. A node that is responsible for a range
@@ -26,10 +26,17 @@ public final class DispatchTree {
     public record Child(int workerIndex, Range range, int depth, Connection connection) {}
 
     private final Start start;
+    private final int ownIndex;
     private final List<Child> children = new ArrayList<>();
 
-    /** {@code ownIndex} is this worker's index in the view, or {@link TaskLayout#COORDINATOR}. */
-    public DispatchTree(Start start, int ownIndex, IntFunction<Connection> connections) {
+    /**
+     * Finds the children of one node.
+     *
+     * @param ownIndex this worker's index in the view, or {@link TaskLayout#COORDINATOR}
+     * @param relays gives the preferred worker of a range; one without a task is replaced by the next
+     */
+    public DispatchTree(Start start, int ownIndex, ToIntFunction<Range> relays, IntFunction<Connection> connections) {
+        this.ownIndex = ownIndex;
         this.start = start;
         WorkerGrid grid = start.grid();
         BitSet workers = BitSet.valueOf(start.workers());
@@ -37,9 +44,10 @@ public final class DispatchTree {
         for (int depth = start.depth(); depth < (isCoordinator ? 1 : grid.getMaxDepth()); depth++) {
             Range parent = isCoordinator ? new Range(0, grid.workerCount()) : grid.findRange(depth, ownIndex);
             for (Range range : grid.listRanges(depth + 1, parent)) {
-                int index = workers.nextSetBit(range.start() + range.toOffset(start.column()));
-                index = range.contains(index) ? index : workers.nextSetBit(range.start());
-                if (range.contains(index) && !range.contains(ownIndex)) {
+                int firstIndex = workers.nextSetBit(range.start());
+                if (range.contains(firstIndex) && !range.contains(ownIndex)) {
+                    int nextIndex = workers.nextSetBit(relays.applyAsInt(range));
+                    int index = range.contains(nextIndex) ? nextIndex : firstIndex;
                     children.add(new Child(index, range, depth + 1, connections.apply(index)));
                 }
             }
@@ -56,9 +64,9 @@ public final class DispatchTree {
                 .map(child -> child.connection()
                         .call(
                                 ControlMessages.START,
-                                start.withDepth(child.depth()),
+                                start.forChild(ownIndex, child.depth()),
                                 Unpooled.wrappedBuffer(spec),
-                                Priority.CONTROL,
+                                start.getPriority(),
                                 ControlMessages.CALL_TIMEOUT)
                         .thenAccept(response -> response.payload().release()))
                 .toList());
@@ -67,8 +75,12 @@ public final class DispatchTree {
     /** Sends a request to all workers below, and sums their responses. */
     public CompletableFuture<Usage> collectUsage(RequestType<AttemptId, Usage> type) {
         return sumUsage(children.stream()
-                .map(child ->
-                        child.connection().call(type, new AttemptId(start.attemptId()), ControlMessages.CALL_TIMEOUT))
+                .map(child -> child.connection()
+                        .call(
+                                type,
+                                new AttemptId(start.attemptId()),
+                                start.getPriority(),
+                                ControlMessages.CALL_TIMEOUT))
                 .toList());
     }
 

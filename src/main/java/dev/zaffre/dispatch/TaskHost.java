@@ -55,6 +55,11 @@ public final class TaskHost implements AutoCloseable {
         Timers.scheduleRepeatedly(transport.getScheduler(), RECLAIM_INTERVAL, this::reclaimMemory);
     }
 
+    /** Runs {@code listener} whenever the short queries have no more work for the moment. */
+    public void setBurstEndListener(Runnable listener) {
+        scheduler.setBurstEndListener(listener);
+    }
+
     /** Creates the tasks of {@code groups}. Those of a large query start at a low priority. The caller starts or cancels them. */
     public LocalAttempt createAttempt(
             String attemptId, List<TaskGroup> groups, NodeBindings bindings, boolean isLarge, boolean isTimed) {

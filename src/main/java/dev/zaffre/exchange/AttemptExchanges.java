@@ -36,11 +36,11 @@ public final class AttemptExchanges {
         return new InboundStreams(getInbox(taskId), inputCount, memory);
     }
 
-    /** Opens the stream to input {@code inputIndex} of task {@code taskId}; see {@link OutboundStream}. */
+    /** Opens the stream to input {@code inputIndex} of task {@code taskId}. */
     public synchronized FrameSink openOutput(
-            Connection connection, int taskId, int inputIndex, boolean runsAhead, OperatorContext context) {
+            Connection connection, int taskId, int inputIndex, SendMode mode, OperatorContext context) {
         StreamId id = new StreamId(attemptId, taskId, inputIndex);
-        OutboundStream stream = new OutboundStream(id, connection, context, runsAhead);
+        OutboundStream stream = new OutboundStream(id, connection, context, mode);
         outboundStreams.put(id, stream);
         return stream;
     }

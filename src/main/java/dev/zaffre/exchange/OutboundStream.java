@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The sending end of a stream. Its task calls everything but {@link #addCredit}. */
 final class OutboundStream implements FrameSink {
     private static final int MAX_FRAME_SIZE = 640 << 10;
+    private static final int MAX_BATCHED_FRAME_SIZE = 16 << 10;
 
     /** The bytes are in the task's memory, whose pool reuses pages; Netty's would fault them in for each long queue. */
     private record QueuedFrame(FrameTag tag, Buffer bytes) {}
@@ -26,7 +27,7 @@ final class OutboundStream implements FrameSink {
     private final StreamId id;
     private final Connection connection;
     private final OperatorContext context;
-    private final boolean runsAhead;
+    private final SendMode mode;
     private final ArrayDeque<QueuedFrame> queue = new ArrayDeque<>();
     private long nextSequence;
     private long sentBytes;
@@ -43,20 +44,16 @@ final class OutboundStream implements FrameSink {
     @GuardedBy("this")
     private CompletableFuture<Void> nextCredit = new CompletableFuture<>();
 
-    /**
-     * Creates a stream. If it {@code runsAhead}, it queues frames for as long as memory allows, so that its task works
-     * while the consumer still reads other streams.
-     */
-    OutboundStream(StreamId id, Connection connection, OperatorContext context, boolean runsAhead) {
+    OutboundStream(StreamId id, Connection connection, OperatorContext context, SendMode mode) {
         this.id = id;
         this.connection = connection;
         this.context = context;
-        this.runsAhead = runsAhead;
+        this.mode = mode;
     }
 
     @Override
     public synchronized int getFrameSize() {
-        return runsAhead ? MAX_FRAME_SIZE : Math.min(window, MAX_FRAME_SIZE);
+        return mode == SendMode.RUN_AHEAD ? MAX_FRAME_SIZE : Math.min(window, MAX_FRAME_SIZE);
     }
 
     @Override
@@ -78,7 +75,11 @@ final class OutboundStream implements FrameSink {
         while (!queue.isEmpty()) {
             CompletableFuture<?> credit = findMissingCredit();
             if (credit != null) {
-                return runsAhead && !finished && context.getMemory().canGrow(MAX_FRAME_SIZE) ? null : credit;
+                return mode == SendMode.RUN_AHEAD
+                                && !finished
+                                && context.getMemory().canGrow(MAX_FRAME_SIZE)
+                        ? null
+                        : credit;
             }
             QueuedFrame frame = queue.remove();
             send(frame.tag(), Payloads.copyOf(frame.bytes().asSegment()));
@@ -119,7 +120,13 @@ final class OutboundStream implements FrameSink {
             unsentEnd = null;
         }
         sentBytes += payload.readableBytes();
+        boolean isBatched =
+                mode == SendMode.BATCHED && end != null && payload.readableBytes() <= MAX_BATCHED_FRAME_SIZE;
         Priority priority = context.getFragment().cpuAccount().isInteractive() ? Priority.INTERACTIVE : Priority.BULK;
-        connection.send(StreamMessages.DATA, new Data(id, nextSequence++, tag, end), payload, priority);
+        connection.send(
+                StreamMessages.DATA,
+                new Data(id, nextSequence++, tag, end),
+                payload,
+                isBatched ? Priority.BATCHED : priority);
     }
 }

@@ -50,6 +50,7 @@ public final class TaskScheduler implements AutoCloseable {
     private final Condition workAvailable = lock.newCondition();
     private final List<Level> levels = new ArrayList<>();
     private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
+    private volatile Runnable burstEndListener = () -> {};
 
     @GuardedBy("lock")
     private final CpuBudget interactiveBudget;
@@ -72,6 +73,11 @@ public final class TaskScheduler implements AutoCloseable {
         for (int index = 0; index < threadCount; index++) {
             Thread.ofPlatform().name("execution-" + index).daemon().start(this::runTasks);
         }
+    }
+
+    /** Runs {@code listener} after each slice of an interactive task that leaves no such task queued. */
+    public void setBurstEndListener(Runnable listener) {
+        burstEndListener = listener;
     }
 
     /** Lets the threads end once no task is queued. */
@@ -122,6 +128,9 @@ public final class TaskScheduler implements AutoCloseable {
             boolean isRunnable = entry.task().runSlice(() -> System.nanoTime() - startNanos < getSliceNanos());
             long elapsedNanos = System.nanoTime() - startNanos;
             entry.account().add(elapsedNanos);
+            if (entry.interactive() && !isRunnable && queuedInteractiveCount.get() == 0) {
+                burstEndListener.run();
+            }
             entry = takeEntry(entry, elapsedNanos, isRunnable);
         }
     }

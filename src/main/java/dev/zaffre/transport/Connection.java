@@ -106,11 +106,15 @@ public final class Connection {
 
     /** Makes a CONTROL call without payloads. */
     public <H, R> CompletableFuture<R> call(RequestType<H, R> type, H header, Duration timeout) {
-        return call(type, header, Unpooled.EMPTY_BUFFER, Priority.CONTROL, timeout)
-                .thenApply(response -> {
-                    response.payload().release();
-                    return response.header();
-                });
+        return call(type, header, Priority.CONTROL, timeout);
+    }
+
+    /** Makes a call without payloads. */
+    public <H, R> CompletableFuture<R> call(RequestType<H, R> type, H header, Priority priority, Duration timeout) {
+        return call(type, header, Unpooled.EMPTY_BUFFER, priority, timeout).thenApply(response -> {
+            response.payload().release();
+            return response.header();
+        });
     }
 
     /**

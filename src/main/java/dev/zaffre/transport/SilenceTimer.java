@@ -28,7 +28,9 @@ public final class SilenceTimer {
     /** Calls {@code onTick} with the silence so far while {@code connection} is open, and closes it after {@code timeout}. */
     public static void start(Connection connection, Duration tick, Duration timeout, Consumer<Duration> onTick) {
         SilenceTimer timer = new SilenceTimer(connection, tick, timeout, onTick);
-        Future<?> ticks = Timers.scheduleRepeatedly(connection.getEventLoop(), tick, timer::countTick);
+        // The timers tick in phase, so that those of a thousand connections wake their thread once.
+        Duration firstDelay = Duration.ofNanos(Math.floorMod(-System.nanoTime(), tick.toNanos()));
+        Future<?> ticks = Timers.scheduleRepeatedly(connection.getEventLoop(), firstDelay, tick, timer::countTick);
         connection.addCloseListener(() -> ticks.cancel(false));
     }
 

@@ -18,6 +18,7 @@ final class SocketLink implements Link {
     private static final int MAX_FRAMES_PER_FLUSH = 256;
 
     private final EventLoop eventLoop;
+    private final BatchFlusher batches;
     private final SendQueue control = new SendQueue();
     private final SendQueue interactive = new SendQueue();
     private final SendQueue bulk = new SendQueue();
@@ -28,8 +29,9 @@ final class SocketLink implements Link {
     private @Nullable Channel channel;
     private int interactiveFrameCount;
 
-    SocketLink(EventLoop eventLoop) {
+    SocketLink(EventLoop eventLoop, BatchFlusher batches) {
         this.eventLoop = eventLoop;
+        this.batches = batches;
     }
 
     /** Starts sending on {@code authenticatedChannel}. Called on the event loop. */
@@ -41,13 +43,15 @@ final class SocketLink implements Link {
     @Override
     public void sendMessage(Message message) {
         SendQueue queue = switch (message.priority()) {
-            case CONTROL -> control;
+            case CONTROL, BATCHED -> control;
             case INTERACTIVE -> interactive;
             case BULK -> bulk;
         };
         queue.messages.add(message);
         if (isClosed) {
             queue.dropMessages();
+        } else if (message.priority() == Priority.BATCHED) {
+            batches.addLink(this, eventLoop);
         } else {
             scheduleFlush();
         }

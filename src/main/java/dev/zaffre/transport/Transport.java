@@ -39,6 +39,7 @@ public final class Transport implements AutoCloseable {
     private final Peer self;
     private final int sendBufferSize;
     private final Dispatcher dispatcher;
+    private final BatchFlusher batches;
     private final ConnectionRegistry connections = new ConnectionRegistry();
     private final Listener listener;
     private final NodeAddress address;
@@ -62,6 +63,7 @@ public final class Transport implements AutoCloseable {
                 .map(TlsConnector::new)
                 .orElse(null);
         dispatcher = new Dispatcher(metrics);
+        batches = new BatchFlusher(options.configuration().get(TransportSettings.BATCH_DELAY));
         metrics.registerGauge("zaffre_transport_connections", "Open internal connections.", connections::countOpen);
         int threadCount = options.configuration().get(TransportSettings.THREADS);
         listener = new Listener("rpc", bindAddress, threadCount, this::acceptSocket);
@@ -120,6 +122,11 @@ public final class Transport implements AutoCloseable {
         return connection;
     }
 
+    /** Sends the {@link Priority#BATCHED} messages of all connections without further delay. */
+    public void flushBatches() {
+        batches.flushLinks();
+    }
+
     public boolean isClosed() {
         return isClosed;
     }
@@ -149,7 +156,7 @@ public final class Transport implements AutoCloseable {
 
     private Connection connectSocket(NodeAddress remoteAddress) {
         EventLoop eventLoop = listener.getEventLoops().next();
-        SocketLink link = new SocketLink(eventLoop);
+        SocketLink link = new SocketLink(eventLoop, batches);
         Connection connection = new Connection(remoteAddress.toString(), eventLoop, link, dispatcher);
         Bootstrap bootstrap = new Bootstrap()
                 .group(eventLoop)
@@ -177,7 +184,7 @@ public final class Transport implements AutoCloseable {
     }
 
     private void acceptSocket(Channel channel) {
-        SocketLink link = new SocketLink(channel.eventLoop());
+        SocketLink link = new SocketLink(channel.eventLoop(), batches);
         Connection connection =
                 new Connection(String.valueOf(channel.remoteAddress()), channel.eventLoop(), link, dispatcher);
         connections.addInbound(connection);

@@ -18,13 +18,19 @@ public final class TransportSettings {
             "Socket send buffer, whose content urgent messages cannot bypass. 0 lets the kernel size it, which suits"
                     + " long round trips.",
             "512KB");
+    public static final Setting<Duration> BATCH_DELAY = Setting.ofDuration(
+            "transport.batch_delay",
+            "With more than exchange.fan_in workers, how long a message of a small query may wait to share a packet with others.",
+            "10ms");
+
     public static final Setting<Duration> HTTP_REQUEST_TIMEOUT = Setting.ofDuration(
             "http.request_timeout",
             "How long a client may take to send a request, from its first byte or from connecting.",
             "1m");
     public static final Setting<Duration> HTTP_IDLE_TIMEOUT = Setting.ofDuration(
             "http.idle_timeout", "How long an HTTP or Flight connection stays open without a request.", "30m");
-    public static final List<Setting<?>> ALL = List.of(THREADS, SEND_BUFFER, HTTP_REQUEST_TIMEOUT, HTTP_IDLE_TIMEOUT);
+    public static final List<Setting<?>> ALL =
+            List.of(THREADS, SEND_BUFFER, BATCH_DELAY, HTTP_REQUEST_TIMEOUT, HTTP_IDLE_TIMEOUT);
 
     private TransportSettings() {}
 }

@@ -5,10 +5,12 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Failure;
+import dev.zaffre.exchange.PeerMonitor;
 import dev.zaffre.transport.Connection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,15 +26,15 @@ final class AttemptPeers {
 
     private final String attemptId;
     private final Connection coordinator;
-    private final TaskServices services;
+    private final PeerMonitor monitor;
     private final Map<NodeAddress, Watch> watches = new ConcurrentHashMap<>();
     private final AtomicBoolean reported = new AtomicBoolean();
     private volatile boolean closed;
 
-    AttemptPeers(String attemptId, Connection coordinator, TaskServices services) {
+    AttemptPeers(String attemptId, Connection coordinator, PeerMonitor monitor) {
         this.attemptId = attemptId;
         this.coordinator = coordinator;
-        this.services = services;
+        this.monitor = monitor;
     }
 
     Connection getCoordinator() {
@@ -40,11 +42,10 @@ final class AttemptPeers {
     }
 
     /** Returns the same connection for each call, so that frames are never silently lost between two. */
-    Connection connect(NodeAddress address) {
+    Connection getConnection(NodeAddress address, Function<NodeAddress, Connection> connector) {
         Watch watch = watches.computeIfAbsent(address, _ -> {
-            Connection peer = services.transport().connect(address);
-            return new Watch(
-                    peer, services.monitor().watch(peer, () -> reportFailure(peer.createCloseException(), address)));
+            Connection peer = connector.apply(address);
+            return new Watch(peer, monitor.watch(peer, () -> reportFailure(peer.createCloseException(), address)));
         });
         if (closed) {
             watch.unwatchAction().run();

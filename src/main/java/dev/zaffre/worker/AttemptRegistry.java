@@ -33,8 +33,8 @@ final class AttemptRegistry {
         Transport transport = services.transport();
         transport.registerHandler(
                 ControlMessages.START,
-                (_, start, payload) ->
-                        startAttempt(start, ByteBufUtil.getBytes(payload)).thenApply(_ -> Response.of(Empty.INSTANCE)));
+                (parent, start, payload) -> startAttempt(parent, start, ByteBufUtil.getBytes(payload))
+                        .thenApply(_ -> Response.of(Empty.INSTANCE)));
         transport.registerHandler(
                 ControlMessages.GET_USAGE,
                 (_, request, _) -> collectUsage(request.attemptId()).thenApply(Response::of));
@@ -62,7 +62,7 @@ final class AttemptRegistry {
         return entries.isEmpty();
     }
 
-    private CompletableFuture<Void> startAttempt(Start start, byte[] spec) {
+    private CompletableFuture<Void> startAttempt(Connection parent, Start start, byte[] spec) {
         CoordinatorSession coordinator = coordinatorsByIncarnation.get(start.coordinator());
         if (coordinator == null) {
             throw new ZaffreException(
@@ -70,7 +70,7 @@ final class AttemptRegistry {
                     "Worker " + services.transport().getSelf().nodeId()
                             + " has lost its connection to the coordinator");
         }
-        WorkerAttempt attempt = new WorkerAttempt(start, spec, coordinator, services);
+        WorkerAttempt attempt = new WorkerAttempt(parent, start, spec, coordinator, services);
         entries.put(start.attemptId(), new Entry(attempt, coordinator, System.nanoTime()));
         if (!coordinator.getConnection().isOpen()) {
             var _ = releaseAttempt(start.attemptId());

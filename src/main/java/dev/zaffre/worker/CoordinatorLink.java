@@ -55,7 +55,12 @@ final class CoordinatorLink {
     void start() {
         Connection connection = transport.connect(address);
         connection.addCloseListener(() -> scheduleRestart(connection));
-        SilenceTimer.start(connection, interval, leaseTimeout, silence -> sendHeartbeat(connection, silence));
+        HeartbeatSender sender = new HeartbeatSender(connection, heartbeats, interval);
+        SilenceTimer.start(connection, interval, leaseTimeout, silence -> {
+            if (connection.equals(joinedConnection)) {
+                sender.countInterval(silence);
+            }
+        });
         // The coordinator learns which files the worker holds before it may send work.
         var _ = storage.connect(connection)
                 .thenRun(() -> attempts.addCoordinator(connection))
@@ -74,13 +79,6 @@ final class CoordinatorLink {
     boolean isJoined() {
         Connection connection = joinedConnection;
         return connection != null && connection.isOpen();
-    }
-
-    /** A worker that receives nothing sends nothing, so that a one-way partition is suspected as quickly as a full one. */
-    private void sendHeartbeat(Connection connection, Duration silence) {
-        if (connection.equals(joinedConnection) && silence.compareTo(interval.multipliedBy(2)) <= 0) {
-            var _ = connection.call(ControlMessages.HEARTBEAT, heartbeats.get(), leaseTimeout);
-        }
     }
 
     private void scheduleRestart(Connection closedConnection) {

@@ -1,5 +1,6 @@
 package dev.zaffre.worker;
 
+import dev.zaffre.common.Futures;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.ViewId;
 import dev.zaffre.transport.Connection;
@@ -24,8 +25,7 @@ final class CoordinatorSession {
     }
 
     CompletableFuture<WorkerView> getView(long viewId) {
-        return viewsById.compute(
-                viewId, (_, view) -> view == null || view.isCompletedExceptionally() ? fetchView(viewId) : view);
+        return Futures.getOrFetch(viewsById, viewId, () -> fetchView(viewId));
     }
 
     /** Removes outdated views. */

@@ -42,6 +42,7 @@ public final class Worker implements Node {
         MemoryPool queryPool =
                 new MemoryPool(WorkerSettings.MEMORY_LIMIT.key(), configuration.get(WorkerSettings.MEMORY_LIMIT));
         host = new TaskHost(options, transport, queryPool, threadCount, metrics);
+        host.setBurstEndListener(transport::flushBatches);
         services = createDataServices(options, transport, queryPool, metrics);
 
         MemoryAdmission admission = new MemoryAdmission(queryPool);

@@ -13,16 +13,20 @@ import dev.zaffre.dispatch.LocalAttempt;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
 import dev.zaffre.dispatch.layout.TaskLayout;
+import dev.zaffre.exchange.SendMode;
 import dev.zaffre.plan.Fragment;
+import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.RequestType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** A worker's part of one attempt: its own tasks, and its children in the dispatch tree. */
 final class WorkerAttempt {
+    private final Connection parent;
     private final Start start;
     private final TaskServices services;
     private final AttemptPeers peers;
@@ -31,23 +35,17 @@ final class WorkerAttempt {
     private final CompletableFuture<Void> acceptance;
 
     /** Passes the start on, and then starts the tasks. Neither waits unless the view or its files have to be fetched. */
-    WorkerAttempt(Start start, byte[] spec, CoordinatorSession coordinator, TaskServices services) {
+    WorkerAttempt(Connection parent, Start start, byte[] spec, CoordinatorSession coordinator, TaskServices services) {
+        this.parent = parent;
         this.start = start;
         this.services = services;
-        peers = new AttemptPeers(start.attemptId(), coordinator.getConnection(), services);
+        peers = new AttemptPeers(start.attemptId(), coordinator.getConnection(), services.monitor());
         CompletableFuture<WorkerView> view = coordinator.getView(start.viewId());
         CompletableFuture<Void> childAcceptance = new CompletableFuture<>();
-        tree = view.thenApply(members -> {
-            DispatchTree children =
-                    new DispatchTree(start, members.getOwnIndex(), index -> peers.connect(members.getAddress(index)));
-            var _ = children.sendStart(spec).whenComplete((_, failure) -> {
-                var _ = failure == null
-                        ? childAcceptance.complete(null)
-                        : childAcceptance.completeExceptionally(failure);
-            });
-            return children;
-        });
-        tasks = tree.thenCompose(_ -> startTasks(AttemptSpec.decode(spec), view.join()));
+        tree = view.thenApply(members -> forwardStart(spec, members, childAcceptance));
+        // A batch of starts leaves for the children before any of its tasks competes for this worker's CPU.
+        Executor executor = start.batched() ? parent.getEventLoop() : Runnable::run;
+        tasks = tree.thenComposeAsync(_ -> startTasks(AttemptSpec.decode(spec), view.join()), executor);
         acceptance = Futures.whenAllSucceed(List.of(tasks, childAcceptance));
     }
 
@@ -72,6 +70,31 @@ final class WorkerAttempt {
                     return Usage.NONE;
                 });
         return addUsageOfChildren(ControlMessages.RELEASE, own);
+    }
+
+    private DispatchTree forwardStart(byte[] spec, WorkerView view, CompletableFuture<Void> childAcceptance) {
+        DispatchTree children = new DispatchTree(
+                start,
+                view.getOwnIndex(),
+                range -> range.start() + range.toOffset(start.column()),
+                index -> connect(index, view));
+        var _ = children.sendStart(spec).whenComplete((_, failure) -> {
+            var _ = failure == null ? childAcceptance.complete(null) : childAcceptance.completeExceptionally(failure);
+        });
+        if (!children.getChildren().isEmpty()) {
+            services.transport().flushBatches();
+        }
+        return children;
+    }
+
+    /** Rows for the parent take the connection of its start, so that they can share a packet with the response. */
+    private Connection connect(int workerIndex, WorkerView view) {
+        if (workerIndex == TaskLayout.COORDINATOR) {
+            return peers.getCoordinator();
+        }
+        return peers.getConnection(
+                view.getAddress(workerIndex),
+                workerIndex == start.senderIndex() ? _ -> parent : services.transport()::connect);
     }
 
     private CompletableFuture<Usage> addUsageOfChildren(
@@ -105,9 +128,8 @@ final class WorkerAttempt {
                 spec.images(),
                 spec.lookupVersions(),
                 services.data(),
-                index -> index == TaskLayout.COORDINATOR
-                        ? peers.getCoordinator()
-                        : peers.connect(view.getAddress(index)));
+                index -> connect(index, view),
+                start.batched() ? SendMode.BATCHED : SendMode.IMMEDIATE);
         LocalAttempt attempt;
         try {
             attempt = services.host().createAttempt(start.attemptId(), groups, bindings, !spec.small(), spec.timed());

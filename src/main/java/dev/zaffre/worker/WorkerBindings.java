@@ -7,6 +7,7 @@ import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.dispatch.layout.TaskGroup.Destination;
 import dev.zaffre.exchange.AttemptExchanges;
 import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.SendMode;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
@@ -25,7 +26,8 @@ record WorkerBindings(
         Map<Integer, ImageDescriptor> images,
         LookupVersions lookupVersions,
         DataServices services,
-        IntFunction<Connection> connections)
+        IntFunction<Connection> connections,
+        SendMode sendMode)
         implements NodeBindings {
 
     @Override
@@ -50,13 +52,13 @@ record WorkerBindings(
     public List<FrameSink> openSinks(
             TaskGroup group, int taskIndex, AttemptExchanges exchanges, OperatorContext context) {
         int inputIndex = group.route().firstInputIndex() + taskIndex;
-        boolean runsAhead = group.route().output() instanceof Output.Concatenate;
+        SendMode mode = group.route().output() instanceof Output.Concatenate ? SendMode.RUN_AHEAD : sendMode;
         List<FrameSink> sinks = new ArrayList<>();
         for (Destination destination : group.route().destinations()) {
             Connection connection = connections.apply(destination.workerIndex());
             for (int index = 0; index < destination.taskCount(); index++) {
-                sinks.add(exchanges.openOutput(
-                        connection, destination.firstTaskId() + index, inputIndex, runsAhead, context));
+                sinks.add(
+                        exchanges.openOutput(connection, destination.firstTaskId() + index, inputIndex, mode, context));
             }
         }
         return sinks;

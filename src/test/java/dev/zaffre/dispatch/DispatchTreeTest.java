@@ -25,22 +25,25 @@ class DispatchTreeTest {
         IntStream.range(0, grid.workerCount())
                 .filter(_ -> random.nextDouble() < density)
                 .forEach(workers::set);
-        Start start = new Start("attempt", 1, 1, grid, workers.toByteArray(), random.nextDouble(), 0);
+        Start start = new Start(
+                "attempt", 1, 1, grid, workers.toByteArray(), random.nextDouble(), false, TaskLayout.COORDINATOR, 0);
 
         List<Integer> receivers = new ArrayList<>();
-        deliver(start, TaskLayout.COORDINATOR, receivers);
+        deliverStart(start, TaskLayout.COORDINATOR, receivers, random);
 
         assertThat(receivers.stream().sorted())
                 .isEqualTo(workers.stream().boxed().toList());
     }
 
-    private static void deliver(Start start, int sender, List<Integer> receivers) {
-        List<Child> children = new DispatchTree(start, sender, _ -> null).getChildren();
+    private static void deliverStart(Start start, int sender, List<Integer> receivers, Random random) {
+        List<Child> children = new DispatchTree(
+                        start, sender, _ -> random.nextInt(start.grid().workerCount()), _ -> null)
+                .getChildren();
         int levelCount = sender == TaskLayout.COORDINATOR ? 1 : start.grid().getMaxDepth();
         assertThat(children).hasSizeLessThanOrEqualTo(start.grid().fanIn() * levelCount);
         for (Child child : children) {
             receivers.add(child.workerIndex());
-            deliver(start.withDepth(child.depth()), child.workerIndex(), receivers);
+            deliverStart(start.forChild(sender, child.depth()), child.workerIndex(), receivers, random);
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
+import dev.zaffre.dispatch.ControlMessages.HeartbeatPeriod;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.dispatch.DispatchSettings;
 import dev.zaffre.transport.Connection;
@@ -31,18 +32,21 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
 
+    /** Heartbeats are one interval further apart for each this many workers, up to the suspicion timeout. */
+    private static final int WORKERS_PER_INTERVAL = 128;
+
     private final ConcurrentNavigableMap<String, WorkerSession> sessionsById = new ConcurrentSkipListMap<>();
     private final List<Consumer<WorkerSession>> lossListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong version = new AtomicLong();
     private final Predicate<String> isDrained;
-    private final Duration tick;
+    private final Duration interval;
     private final Duration suspicionTimeout;
     private final Duration leaseTimeout;
 
     /** {@code isDrained} tells by its id whether a worker is to get no new work. */
     public Membership(Transport transport, Configuration configuration, Metrics metrics, Predicate<String> isDrained) {
         this.isDrained = isDrained;
-        tick = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL).dividedBy(2);
+        interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
         suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
         leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
         transport.registerSyncHandler(ControlMessages.JOIN, this::addWorker);
@@ -102,7 +106,7 @@ public final class Membership {
         sessionsById.put(session.getId(), session);
         version.incrementAndGet();
         LOGGER.info("Worker {} joined", connection);
-        SilenceTimer.start(connection, tick, leaseTimeout, silence -> {
+        SilenceTimer.start(connection, interval.dividedBy(2), leaseTimeout, silence -> {
             session.checkSilence(silence, suspicionTimeout);
             reportIfLost(session);
         });
@@ -115,12 +119,14 @@ public final class Membership {
         return Empty.INSTANCE;
     }
 
-    private Empty recordHeartbeat(Connection connection, Heartbeat heartbeat) {
+    private HeartbeatPeriod recordHeartbeat(Connection connection, Heartbeat heartbeat) {
         WorkerSession session = sessionsById.get(connection.getPeer().nodeId());
         if (session == null || !session.getConnection().equals(connection)) {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "This connection has not joined the coordinator");
         }
-        session.recordHeartbeat(heartbeat);
-        return Empty.INSTANCE;
+        long maxIntervalCount = Math.min(suspicionTimeout.dividedBy(interval), leaseTimeout.dividedBy(interval) / 4);
+        int intervalCount = Math.clamp(maxIntervalCount, 1, 1 + sessionsById.size() / WORKERS_PER_INTERVAL);
+        session.recordHeartbeat(heartbeat, interval.multipliedBy(intervalCount - 1L));
+        return new HeartbeatPeriod(intervalCount);
     }
 }

@@ -27,10 +27,11 @@ public final class WorkerSession {
     /** The workers that this one recently could not exchange rows with, and when that was reported. */
     private final Map<WorkerSession, Long> brokenLinks = new ConcurrentHashMap<>();
 
+    private long skippedNanos;
     private long silentNanos;
     private long recentDelayNanos;
     private volatile boolean suspect;
-    private volatile Heartbeat heartbeat = new Heartbeat(false, false, 0, 0);
+    private volatile Heartbeat heartbeat = Heartbeat.IDLE;
 
     public WorkerSession(Connection connection, Join join, Predicate<String> isDrained) {
         this.isDrained = isDrained;
@@ -109,8 +110,10 @@ public final class WorkerSession {
         return suspect || !connection.isOpen();
     }
 
-    void recordHeartbeat(Heartbeat latest) {
+    /** {@code skippedTime} is how long the worker may now omit heartbeats. It does not count as silence. */
+    void recordHeartbeat(Heartbeat latest, Duration skippedTime) {
         heartbeat = latest;
+        skippedNanos = skippedTime.toNanos();
     }
 
     /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected. */
@@ -122,7 +125,7 @@ public final class WorkerSession {
             // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
             recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));
         }
-        silentNanos = silence.toNanos();
+        silentNanos = silence.toNanos() - skippedNanos;
         suspect = silentNanos > Math.max(timeout.toNanos(), DELAY_FACTOR * recentDelayNanos);
     }
 

@@ -2,7 +2,7 @@ package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
-import dev.zaffre.coordinator.scheduling.ClusterView;
+import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.AttemptId;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
@@ -48,8 +48,8 @@ final class Attempt {
     /** A check computes a layout, and each silent worker is reported many times a second. */
     private static final long MOVE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** What an attempt runs; {@code layout} is that of {@code spec} among the members of {@code view}. */
-    record Request(ClusterView view, TaskLayout layout, AttemptSpec spec, Owner owner) {}
+    /** What an attempt runs; {@code placement} has the layout of {@code spec}. */
+    record Request(AttemptPlacement placement, AttemptSpec spec, Owner owner) {}
 
     /**
      * The execution that an attempt reports to.
@@ -66,6 +66,7 @@ final class Attempt {
     private final String id;
     private final Request request;
     private final BitSet workerIndexes;
+    private final Start start;
     private final DispatchTree tree;
     private final LocalAttempt rootTask;
     private final CompletableFuture<Void> outcome = new CompletableFuture<>();
@@ -74,19 +75,26 @@ final class Attempt {
     Attempt(String id, long coordinatorIncarnation, Request request, TaskHost host) {
         this.id = id;
         this.request = request;
-        LayoutSpec spec = request.layout().getSpec();
-        workerIndexes = request.layout().findWorkers();
-        Start start = new Start(
+        AttemptPlacement placement = request.placement();
+        LayoutSpec spec = placement.dispatchSpec();
+        workerIndexes = placement.layout().findWorkers();
+        start = new Start(
                 id,
                 coordinatorIncarnation,
-                request.view().getId(),
+                placement.view().getId(),
                 spec.getGrid(),
                 workerIndexes.toByteArray(),
                 spec.getColumn(),
+                placement.batched(),
+                TaskLayout.COORDINATOR,
                 0);
         tree = new DispatchTree(
-                start, TaskLayout.COORDINATOR, index -> getWorker(index).getConnection());
-        List<TaskGroup> root = request.layout().listGroups(TaskLayout.COORDINATOR, _ -> AssignedSplits.NONE, Map.of());
+                start,
+                TaskLayout.COORDINATOR,
+                range -> spec.findWorker(range, 0),
+                index -> getWorker(index).getConnection());
+        List<TaskGroup> root =
+                placement.layout().listGroups(TaskLayout.COORDINATOR, _ -> AssignedSplits.NONE, Map.of());
         rootTask = host.createAttempt(
                 id,
                 root,
@@ -103,9 +111,7 @@ final class Attempt {
      */
     CompletableFuture<Void> start() {
         // A worker that was dropped before this attempt was registered is reported to no listener.
-        request.view().listWorkers(request.layout()).stream()
-                .filter(WorkerSession::isLost)
-                .forEach(this::handleLoss);
+        request.placement().workers().stream().filter(WorkerSession::isLost).forEach(this::handleLoss);
         request.owner().monitor().setSource(this::collectUsage);
         var _ = tree.sendStart(
                         workerIndexes.isEmpty() ? new byte[0] : request.spec().encode())
@@ -118,12 +124,12 @@ final class Attempt {
 
     /** Returns the members of the attempt's view, whether or not they have a task. */
     List<WorkerSession> getMembers() {
-        return request.view().getMembers();
+        return request.placement().view().getMembers();
     }
 
     /** Ends the attempt if it has a task on {@code worker}, which is dropped, or which is silent and can be avoided. */
     void handleLoss(WorkerSession worker) {
-        int index = request.view().findIndex(worker);
+        int index = request.placement().view().findIndex(worker);
         if (index == WorkerStates.NO_WORKER || !workerIndexes.get(index) || outcome.isDone()) {
             return;
         }
@@ -179,7 +185,7 @@ final class Attempt {
 
     private CompletableFuture<Usage> releaseRange(Child relay) {
         return relay.connection()
-                .call(ControlMessages.RELEASE, new AttemptId(id), RELAYED_RELEASE_TIMEOUT)
+                .call(ControlMessages.RELEASE, new AttemptId(id), start.getPriority(), RELAYED_RELEASE_TIMEOUT)
                 .exceptionallyCompose(_ -> DispatchTree.sumUsage(
                         IntStream.range(relay.range().start(), relay.range().end())
                                 .filter(workerIndexes::get)

@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.coordinator.scheduling.ClusterView;
 import dev.zaffre.coordinator.scheduling.LayoutRequest;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
@@ -45,7 +46,7 @@ final class PlanExecution {
     private final boolean small;
     private final AttemptQueues queues;
     private long queuedSinceNanos = System.nanoTime();
-    private long attemptStartNanos;
+    private volatile long attemptStartNanos;
     private boolean wasSuspended;
     private boolean needsCurrentView;
 
@@ -165,23 +166,22 @@ final class PlanExecution {
         // A required worker may have joined after the last view was made.
         boolean hasRequiredWorker = plan.fragments().stream().anyMatch(fragment -> fragment.requiredWorkerId() != null);
         ClusterView view = services.views().getView(needsCurrentView || hasRequiredWorker);
-        TaskLayout layout = services.planner().createLayout(request, view);
-        List<WorkerSession> workers = view.listWorkers(layout);
-        retries.recordAttempt(workers);
-        LookupVersions lookupVersions =
-                scope.await(services.lookupVersions().fetchVersions(request.plan(), workers.size()));
+        AttemptPlacement placement = services.planner().placeAttempt(request, view, small);
+        TaskLayout layout = placement.layout();
+        retries.recordAttempt(placement.workers());
+        LookupVersions lookupVersions = scope.await(services.lookupVersions()
+                .fetchVersions(request.plan(), placement.workers().size()));
         AttemptSpec spec = new AttemptSpec(
                 layout.getSpec(), chooseBounds(layout), descriptors, lookupVersions, small, attemptMonitor.isTimed());
-        long startNanos = System.nanoTime();
         Attempt.Owner owner = new Attempt.Owner(
                 attemptMonitor,
                 acceptance,
                 context ->
                         SplitCountCheck.create(new TurnEndingSink(target.openSink(context), turnEnd), layout.getSpec()),
-                () -> retries.allowsMove(getTimeSince(startNanos))
+                () -> retries.allowsMove(getTimeSince(attemptStartNanos))
                         && target.isRetrySafe()
                         && canAvoidSilentWorkers(request));
-        return new Attempt.Request(view, layout, spec, owner);
+        return new Attempt.Request(placement, spec, owner);
     }
 
     private Map<Integer, List<List<Literal>>> chooseBounds(TaskLayout layout) {
@@ -197,7 +197,7 @@ final class PlanExecution {
     private boolean canAvoidSilentWorkers(LayoutRequest request) {
         try {
             ClusterView view = services.views().getView(false);
-            return view.listWorkers(services.planner().createLayout(request, view)).stream()
+            return services.planner().placeAttempt(request, view, small).workers().stream()
                     .allMatch(WorkerSession::isHealthy);
         } catch (ZaffreException e) {
             return e instanceof RequiredWorkerLostException;

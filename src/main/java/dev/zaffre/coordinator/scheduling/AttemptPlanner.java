@@ -3,22 +3,24 @@ package dev.zaffre.coordinator.scheduling;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.CoordinatorStorage;
 import dev.zaffre.storage.Split;
 import dev.zaffre.storage.TableSnapshot;
+import dev.zaffre.transport.TransportSettings;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers scan for an attempt, and with how many tasks. The rest of its layout follows from that. */
@@ -29,9 +31,12 @@ public final class AttemptPlanner {
     private final CoordinatorStorage storage;
     private final Limits limits;
     private final int maxListedSplitCount;
+    private final BurstSeeds burstSeeds;
 
     public AttemptPlanner(CoordinatorStorage storage, Configuration configuration) {
         this.storage = storage;
+        burstSeeds =
+                new BurstSeeds(configuration.get(TransportSettings.BATCH_DELAY).multipliedBy(2));
         maxListedSplitCount = configuration.get(SchedulingSettings.MAX_LISTED_SPLITS);
         limits = new Limits(
                 configuration.get(SchedulingSettings.FAN_IN),
@@ -39,7 +44,21 @@ public final class AttemptPlanner {
                 configuration.get(SchedulingSettings.ROWS_PER_TASK));
     }
 
-    public TaskLayout createLayout(LayoutRequest request, ClusterView view) {
+    /** In a tree, the {@code small} attempts of a burst share their relays, so that their messages can share packets. */
+    public AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view, boolean small) {
+        LayoutSpec spec = createSpec(request, view);
+        boolean batched = small && view.getMembers().size() > limits.fanIn();
+        LayoutSpec dispatchSpec = batched ? spec.withSeed(burstSeeds.getSeed()) : spec;
+        // The rows of several shuffles would overload one column.
+        boolean hasShuffle =
+                spec.fragments().stream().anyMatch(fragment -> fragment.placement() == Placement.PARTITIONED);
+        TaskLayout layout = new TaskLayout(hasShuffle ? spec : dispatchSpec);
+        List<WorkerSession> workers =
+                layout.findWorkers().stream().mapToObj(view.getMembers()::get).toList();
+        return new AttemptPlacement(view, layout, workers, dispatchSpec, batched);
+    }
+
+    private LayoutSpec createSpec(LayoutRequest request, ClusterView view) {
         WorkerStates workers = view.captureStates(request.plan().requiresWorkers());
         Map<Integer, ScanSpec> scans = new HashMap<>();
         Map<Integer, Integer> requiredWorkers = new HashMap<>();
@@ -57,8 +76,7 @@ public final class AttemptPlanner {
             }
         }
         long seed = ThreadLocalRandom.current().nextLong();
-        return new TaskLayout(
-                new LayoutSpec(request.plan().fragments(), scans, requiredWorkers, workers, limits, seed));
+        return new LayoutSpec(request.plan().fragments(), scans, requiredWorkers, workers, limits, seed);
     }
 
     private ScanSpec placeScan(
@@ -87,7 +105,7 @@ public final class AttemptPlanner {
         byte[] taskCounts = new byte[workers.shares().length];
         long rowsPerWorker = rowCount / scanners.cardinality();
         scanners.stream().forEach(index -> taskCounts[index] = countTasks(rowsPerWorker, workers.taskLimits()[index]));
-        return new ScanSpec(taskCounts, null, splitCount, rowCount);
+        return new ScanSpec(taskCounts, null, splitCount);
     }
 
     private ScanSpec placeSplits(
@@ -108,11 +126,7 @@ public final class AttemptPlanner {
             taskCounts[index] =
                     countTasks(rowCounts[index], Math.min(++splitCounts[index], workers.taskLimits()[index]));
         }
-        return new ScanSpec(
-                taskCounts,
-                ids.toByteArray(),
-                splits.size(),
-                LongStream.of(rowCounts).sum());
+        return new ScanSpec(taskCounts, ids.toByteArray(), splits.size());
     }
 
     private byte countTasks(long rowCount, int maxTaskCount) {

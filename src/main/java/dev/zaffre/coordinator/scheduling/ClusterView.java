@@ -3,7 +3,6 @@ package dev.zaffre.coordinator.scheduling;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
-import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.plan.PlanNode;
 import java.util.HashMap;
@@ -44,11 +43,6 @@ public final class ClusterView {
 
     public List<WorkerSession> getMembers() {
         return members;
-    }
-
-    /** Returns the members that have a task in {@code layout}. */
-    public List<WorkerSession> listWorkers(TaskLayout layout) {
-        return layout.findWorkers().stream().mapToObj(members::get).toList();
     }
 
     /** Returns the index of {@code session}, or NO_WORKER. Another session of the same worker is not a member. */

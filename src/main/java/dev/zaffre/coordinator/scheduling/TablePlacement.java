@@ -52,6 +52,9 @@ final class TablePlacement {
      */
     @Nullable
     BitSet findScanners(WorkerStates workers) {
+        if (hasFileWithoutHolder) {
+            return null;
+        }
         BitSet scanners = new BitSet();
         for (int index = 0; index < filesByWorker.size(); index++) {
             if (workers.isHealthy(index)) {
@@ -67,6 +70,6 @@ final class TablePlacement {
                 }
             }
         }
-        return hasFileWithoutHolder ? null : scanners;
+        return scanners;
     }
 }

@@ -25,6 +25,10 @@ public record LayoutSpec(
     /** The values of the coordinator's {@code exchange} settings. */
     public record Limits(int fanIn, int maxPartitionCount, int rowsPerTask) {}
 
+    public LayoutSpec withSeed(long otherSeed) {
+        return new LayoutSpec(fragments, scansByFragment, workersByFragment, workers, limits, otherSeed);
+    }
+
     public WorkerGrid getGrid() {
         return new WorkerGrid(workers.shares().length, limits.fanIn());
     }
@@ -40,7 +44,7 @@ public record LayoutSpec(
     }
 
     /** Returns the worker that is {@code shift} indexes after the query's column of {@code range}, or a substitute. */
-    int findWorker(Range range, int shift) {
+    public int findWorker(Range range, int shift) {
         return findWorkerAt(range, range.toOffset(getColumn()) + shift);
     }
 

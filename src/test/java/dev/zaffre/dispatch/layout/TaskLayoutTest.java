@@ -123,8 +123,7 @@ class TaskLayoutTest {
         for (int index = 0; index < taskCounts.length; index++) {
             taskCounts[index] = workers.isHealthy(index) ? workers.taskLimits()[index] : 0;
         }
-        return new LayoutSpec(
-                fragments, Map.of(0, new ScanSpec(taskCounts, null, 0, rowCount)), Map.of(), workers, limits, seed);
+        return new LayoutSpec(fragments, Map.of(0, new ScanSpec(taskCounts, null, 0)), Map.of(), workers, limits, seed);
     }
 
     /** The bounds give key {@code k} the range partition {@code k}. */
