@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.testing.Polling;
@@ -16,10 +17,12 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,34 @@ class TransportTest {
             }
         });
         assertThat(List.of(notes.take(), notes.take(), notes.take())).containsExactly("CONTROL", "INTERACTIVE", "BULK");
+    }
+
+    @Test
+    void aBatchedMessageWaitsForAnotherMessageOrAFlush() throws InterruptedException {
+        try (Transport sender = new Transport(
+                TestNodes.createOptions("sender", Map.of("transport.batch_delay", "1h")), new Metrics())) {
+            Connection connection = sender.connect(server.getAddress());
+            connection.call(ECHO, new Text(""), TIMEOUT).join();
+
+            connection.send(NOTE, new Text("first"), Unpooled.EMPTY_BUFFER, Priority.BATCHED);
+            assertThat(notes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+            connection.send(NOTE, new Text("second"));
+            assertThat(List.of(notes.take(), notes.take())).containsExactly("first", "second");
+
+            connection.send(NOTE, new Text("third"), Unpooled.EMPTY_BUFFER, Priority.BATCHED);
+            sender.flushBatches();
+            assertThat(notes.take()).isEqualTo("third");
+        }
+    }
+
+    @Test
+    void aBatchedCallIsAnsweredWithoutOtherTraffic() {
+        Connection connection = client.connect(server.getAddress());
+        for (int index = 0; index < 3; index++) {
+            Text text = new Text("" + index);
+            assertThat(connection.call(ECHO, text, Priority.BATCHED, TIMEOUT).join())
+                    .isEqualTo(text);
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
@@ -55,6 +56,17 @@ class WorkerSessionTest {
         assertThat(paused.isLost()).isFalse();
         recordSilences(paused, 1_100);
         assertThat(paused.isLost()).isTrue();
+    }
+
+    @Test
+    void omittedHeartbeatsAreNotSilence() {
+        WorkerSession worker = workers.getFirst();
+        worker.recordHeartbeat(Heartbeat.IDLE, Duration.ofMillis(800));
+
+        recordSilences(worker, 1_000, 0, 1_000, 0, 1_700);
+        assertThat(worker.isLost()).isFalse();
+        recordSilences(worker, 1_900);
+        assertThat(worker.isLost()).isTrue();
     }
 
     private static void recordSilences(WorkerSession worker, long... silenceMillis) {
