@@ -13,6 +13,11 @@ source. Class names refer to the source jars of the versions in `pom.xml`.
 | Parquet's Thrift reader is bounded by its input | `Util` allows 100 MB for any length; skipping unknown fields overflowed the stack | `ThriftReader` |
 | trino-parquet checks lengths before it allocates | `PlainByteArrayDecoders`, `DeltaBinaryPackedDecoders`, `DeltaByteArrayDecoders` | `PlainBinaryDecoder`, `DeltaEncodings` |
 | `min_value` and `max_value` are always in the order of the type | `parquet.thrift`: a reader ignores them for a `ColumnOrder` that it does not know | Ignored |
+| So are they in a file without `column_orders` | `parquet.thrift` calls them undefined. With "a" and "é" in signed order, `name = 'a'` counted 0 rows | Only the deprecated bounds count. Trino is the exception: it omits the list, and `ParquetMetadataConverter.toParquetStatistics` writes only the type's order |
+
+Formats 1 and 2 stored such bounds without their origin. Dropping every stored bound would have left those tables unpruned
+until their next replacement, and a manifest lacks the physical types that would limit the loss to strings and unsigned
+integers. So format 3 has the same records, older ones are decoded without statistics, and the nodes read the footers again.
 
 ## True
 
@@ -37,8 +42,6 @@ source. Class names refer to the source jars of the versions in `pom.xml`.
 
 ## Kept without a guarantee
 
-- `parquet.thrift` calls bounds undefined in a file without `column_orders`. We assume the order of the type, since such a
-  file would otherwise not be pruned.
 - A Parquet string is not checked to be UTF-8. The kernels stay within bounds and JSON replaces bad bytes, but an Arrow
   page passes them on.
 - A stored decimal is assumed to fit its declared precision.

@@ -10,6 +10,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * most operators do on a page; retained and used bytes together stay within the limit.
  */
 public final class MemoryPool {
+    /** For short work outside any query, such as reading the metadata of a file. */
+    public static final MemoryPool UNLIMITED = new MemoryPool("the machine", Long.MAX_VALUE);
+
     private static final int SIZE_CLASSES_PER_DOUBLING_LOG2 = 3;
 
     private final String limitName;

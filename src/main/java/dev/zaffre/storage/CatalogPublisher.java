@@ -20,6 +20,7 @@ import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,14 +122,33 @@ final class CatalogPublisher {
                 worker -> new FileCopies(copiesByWorkerId.getOrDefault(worker.id(), List.of())));
     }
 
+    /** Publishes {@code manifests} in place of those with the same table versions. */
+    void publishRevisions(
+            CatalogState previous, Collection<Manifest> manifests, List<String> voterIds, Set<String> drainedWorkerIds)
+            throws IOException {
+        Map<String, String> manifestIds = new HashMap<>(previous.manifestIds());
+        Map<String, Import> imports = new HashMap<>(previous.imports());
+        for (Manifest manifest : manifests) {
+            String manifestId = store.writeManifest(manifest);
+            String previousId = manifestIds.put(manifest.schema().name(), manifestId);
+            // To the next local import, a revised table is still the one that it imported.
+            imports.computeIfPresent(
+                    manifest.schema().name(),
+                    (_, last) -> last.manifestId().equals(previousId)
+                            ? new Import(last.sourceFingerprint(), manifestId)
+                            : last);
+        }
+        publish(previous, manifestIds, imports, voterIds, drainedWorkerIds);
+    }
+
     /** Blocks until the successor of {@code previous}, whose manifests are stored, is confirmed. */
     void publish(
             CatalogState previous,
             Map<String, String> manifestIds,
             Map<String, Import> imports,
+            List<String> voterIds,
             Set<String> drainedWorkerIds)
             throws IOException {
-        List<String> voterIds = getIds(listEligibleWorkers(drainedWorkerIds));
         List<Worker> workers = holdings.listWorkers();
         Map<String, List<String>> stripeIds = new HashMap<>();
         for (String manifestId : manifestIds.values()) {

@@ -82,6 +82,10 @@ public final class CoordinatorStorage implements AutoCloseable {
         long timeoutNanos = configuration.get(StorageSettings.RECOVERY_TIMEOUT).toNanos();
         ready = recovery.whenConfirmed().completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS);
         ready.thenRun(this::requestReports);
+        if (isWriter) {
+            recovery.whenConfirmed()
+                    .thenRunAsync(new ManifestUpgrader(pins, holdings, publisher)::upgradeManifests, executor);
+        }
     }
 
     /**
@@ -141,7 +145,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         });
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
         TableWriter tables = new TableWriter(transport.getAddress(), directory, store, pins, publisher);
-        PlacementWriter placement = new PlacementWriter(store, pins, holdings, publisher);
+        PlacementWriter placement = new PlacementWriter(pins, holdings, publisher);
         handlers.register(TableAdministration.CHANGE_TABLE, (_, change) -> {
             changeCatalog(state -> tables.applyChange(change, state));
             return listTables();

@@ -70,7 +70,6 @@ public final class LocalImport {
                 .max(Comparator.comparingLong(CatalogState::generation))
                 .orElseThrow();
         try {
-            forEachInParallel(List.copyOf(workers.values()), StorageDirectory::upgradeIndexes);
             List<ImportedTable> tables = listTableDirectories(dataDirectory, skippedTableNames).parallelStream()
                     .map(directory -> importTable(directory, previous))
                     .toList();

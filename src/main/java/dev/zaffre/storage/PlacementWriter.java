@@ -7,10 +7,8 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.WorkerAdministration.DrainStatus;
 import dev.zaffre.storage.WorkerAdministration.WorkerShare;
 import dev.zaffre.storage.manifest.CatalogState;
-import dev.zaffre.storage.manifest.CatalogState.Import;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Rebalancer;
-import dev.zaffre.storage.replica.CatalogStore;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages;
@@ -31,13 +29,11 @@ import java.util.function.Function;
  * query either started before it, and the earlier copies outlive that query, or sees all of it.
  */
 final class PlacementWriter {
-    private final CatalogStore store;
     private final TablePins pins;
     private final Holdings holdings;
     private final CatalogPublisher publisher;
 
-    PlacementWriter(CatalogStore store, TablePins pins, Holdings holdings, CatalogPublisher publisher) {
-        this.store = store;
+    PlacementWriter(TablePins pins, Holdings holdings, CatalogPublisher publisher) {
         this.pins = pins;
         this.holdings = holdings;
         this.publisher = publisher;
@@ -153,7 +149,8 @@ final class PlacementWriter {
             return;
         }
         copyFiles(copies, drainedIds);
-        publishManifests(state, changedManifests, drainedIds);
+        publisher.publishRevisions(
+                state, changedManifests.values(), getIds(publisher.listEligibleWorkers(drainedIds)), drainedIds);
     }
 
     /** A newly assigned worker is a target even if it has a copy, because it may be about to delete that as surplus. */
@@ -172,23 +169,6 @@ final class PlacementWriter {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "A worker disconnected meanwhile; no file was moved");
         }
         publisher.copyFiles(copies, workers, holdings::listSources);
-    }
-
-    private void publishManifests(CatalogState state, Map<String, Manifest> manifests, Set<String> drainedIds)
-            throws IOException {
-        Map<String, String> manifestIds = new HashMap<>(state.manifestIds());
-        Map<String, Import> imports = new HashMap<>(state.imports());
-        for (Map.Entry<String, Manifest> table : manifests.entrySet()) {
-            String manifestId = store.writeManifest(table.getValue());
-            String previousId = manifestIds.put(table.getKey(), manifestId);
-            // To the next local import, a reassigned table is still the one that it imported.
-            imports.computeIfPresent(
-                    table.getKey(),
-                    (_, last) -> last.manifestId().equals(previousId)
-                            ? new Import(last.sourceFingerprint(), manifestId)
-                            : last);
-        }
-        publisher.publish(state, manifestIds, imports, drainedIds);
     }
 
     private List<Manifest.Entry> listAssignedFiles(String workerId) {

@@ -26,7 +26,7 @@ record SourceFile(Path path, DataFile file, ParquetFile parquet) {
     /** Reads the whole file, to verify its page CRCs and to compute its checksums. */
     static SourceFile open(Path path, String name, MemoryContext memory) {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment content = mapFile(path, arena);
+            MemorySegment content = ParquetFile.mapFile(path, arena);
             ParquetFile parquet = ParquetFile.parse(content, memory);
             return new SourceFile(path, DataFile.compute(name, content), parquet);
         } catch (IOException | RuntimeException e) {
@@ -51,7 +51,7 @@ record SourceFile(Path path, DataFile file, ParquetFile parquet) {
 
     List<Vector> readSplit(int splitIndex, List<Column> columns, MemoryContext memory) {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment content = mapFile(path, arena);
+            MemorySegment content = ParquetFile.mapFile(path, arena);
             List<Vector> vectors = new ArrayList<>();
             for (Column column : columns) {
                 vectors.add(readChunk(content, parquet.layout().splits().get(splitIndex), column, memory));
@@ -83,11 +83,5 @@ record SourceFile(Path path, DataFile file, ParquetFile parquet) {
 
     private static MemorySegment slice(MemorySegment content, ByteRange range) {
         return content.asSlice(range.offset(), range.length());
-    }
-
-    private static MemorySegment mapFile(Path path, Arena arena) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-        }
     }
 }

@@ -203,11 +203,10 @@ public final class SourceTable {
     }
 
     private static <T> T withMemory(Function<MemoryContext, T> operation) {
-        MemoryPool pool = new MemoryPool("table import", Long.MAX_VALUE);
-        try (MemoryContext memory = pool.createContext()) {
+        try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             return operation.apply(memory);
         } finally {
-            pool.trim();
+            MemoryPool.UNLIMITED.trim();
         }
     }
 }

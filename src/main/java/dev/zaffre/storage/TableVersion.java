@@ -68,8 +68,9 @@ final class TableVersion {
     private ChunkStatistics getStatistics(Split split, Column column) {
         Map<String, ChunkStatistics> fileStatistics =
                 requireNonNull(index.findEntry(split.fileId())).statistics();
-        return requireNonNull(
-                sampledStatistics.getOrDefault(getKey(split), fileStatistics).get(column.name()));
+        return sampledStatistics
+                .getOrDefault(getKey(split), fileStatistics)
+                .getOrDefault(column.name(), ChunkStatistics.UNKNOWN);
     }
 
     private static SplitKey getKey(Split split) {

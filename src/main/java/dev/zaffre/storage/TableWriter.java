@@ -3,7 +3,7 @@ package dev.zaffre.storage;
 import static dev.zaffre.storage.CatalogPublisher.getIds;
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.columnar.Column;
+import com.google.common.collect.Maps;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
@@ -13,20 +13,17 @@ import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
-import dev.zaffre.storage.manifest.Manifest.SampledSplit;
-import dev.zaffre.storage.manifest.Manifest.SplitKey;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.CatalogStore;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
-import dev.zaffre.storage.replica.StorageMessages.Sample;
-import dev.zaffre.storage.replica.StorageMessages.SampleRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -65,7 +62,8 @@ final class TableWriter {
                 Source source = requireNonNull(change.source());
                 manifestIds.put(name, store.writeManifest(storeFiles(name, source, state)));
             }
-            publisher.publish(state, manifestIds, state.imports(), state.drainedWorkerIds());
+            List<String> voterIds = getIds(publisher.listEligibleWorkers(state.drainedWorkerIds()));
+            publisher.publish(state, manifestIds, state.imports(), voterIds, state.drainedWorkerIds());
             return name;
         } finally {
             directory.deleteLinks();
@@ -113,28 +111,14 @@ final class TableWriter {
         Map<Long, String> sourceIdsByFileId = manifest.entries().stream()
                 .collect(Collectors.toMap(
                         Manifest.Entry::fileId, entry -> entry.workerIds().getFirst()));
-        Map<String, NodeAddress> addressesById = workers.stream()
-                .collect(Collectors.toMap(Worker::id, worker -> worker.report().address()));
+        Map<String, Worker> workersById = Maps.uniqueIndex(workers, Worker::id);
+        LongFunction<Worker> getSource = fileId -> requireNonNull(workersById.get(sourceIdsByFileId.get(fileId)));
         publisher.copyFiles(
                 manifest.entries(),
                 workers,
-                fileId -> List.of(requireNonNull(addressesById.get(sourceIdsByFileId.get(fileId)))));
-        return manifest.withSample(collectSample(manifest, workers, sourceIdsByFileId));
-    }
-
-    private List<SampledSplit> collectSample(
-            Manifest manifest, List<Worker> workers, Map<Long, String> sourceIdsByFileId) {
-        List<Column> columns = manifest.schema().columns().stream()
-                .filter(column -> column.type() != null)
-                .map(column -> new Column(column.name(), requireNonNull(column.type())))
-                .toList();
-        Map<String, List<SplitKey>> keysByWorkerId = Manifest.selectSample(manifest.entries()).stream()
-                .collect(Collectors.groupingBy(key -> requireNonNull(sourceIdsByFileId.get(key.fileId()))));
-        List<Sample> samples = publisher.callWorkers(
-                workers,
-                StorageMessages.SAMPLE_SPLITS,
-                worker -> new SampleRequest(keysByWorkerId.getOrDefault(worker.id(), List.of()), columns));
-        return samples.stream().flatMap(sample -> sample.splits().stream()).toList();
+                fileId -> List.of(getSource.apply(fileId).report().address()));
+        return manifest.withSample(
+                new StatisticsCollector(publisher, manifest, entry -> getSource.apply(entry.fileId())).collectSample());
     }
 
     private int chooseReplicaCount(Source source, int workerCount, CatalogState state) {

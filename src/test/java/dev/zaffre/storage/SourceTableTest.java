@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.primitives.Ints;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.JavaValues;
@@ -18,17 +19,24 @@ import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ValueOrder;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.storage.parquet.ParquetFile;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Fuzzer;
 import dev.zaffre.testing.RandomRows;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -217,13 +225,27 @@ class SourceTableTest {
         content[content.length - 12] = 0x7C;
         Files.write(file, content);
 
-        assertThat(SourceTable.open(directory)
-                        .createManifest()
-                        .entries()
-                        .getFirst()
-                        .statistics()
-                        .get("text"))
-                .isEqualTo(new ChunkStatistics(null, null, false, true));
+        assertThat(readFileStatistics().get("text")).isEqualTo(new ChunkStatistics(null, null, false, true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"another writer, false", "parquet-mr-trino version 476 (build n/a), true"})
+    void withoutColumnOrdersOnlySignedBoundsAndThoseOfAKnownWriterCount(String createdBy, boolean hasTextBounds)
+            throws IOException {
+        Path file = directory.resolve("a.parquet");
+        DuckDb.writeParquet(file, "SELECT 'a' AS text, 7 AS number");
+        byte[] content = Files.readAllBytes(file);
+        int offset = (int) ParquetFile.findFooterOffset(MemorySegment.ofArray(content));
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(content, offset, content.length));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(content, 0, offset);
+        Util.writeFileMetaData(footer.setCreated_by(createdBy).setColumn_orders(null), output);
+        output.write(Ints.toByteArray(Integer.reverseBytes(output.size() - offset)));
+        output.write(content, 0, 4);
+        Files.write(file, output.toByteArray());
+
+        assertThat(readFileStatistics().get("number")).isEqualTo(new ChunkStatistics("7", "7", false, true));
+        assertThat(readFileStatistics().get("text").minimum() != null).isEqualTo(hasTextBounds);
     }
 
     @Test
@@ -236,6 +258,10 @@ class SourceTableTest {
         assertThat(SourceTable.open(directory).computeSchema().columns())
                 .extracting(TableColumn::distinctCount)
                 .containsExactly(409_600L, 40L, 100L);
+    }
+
+    private Map<String, ChunkStatistics> readFileStatistics() {
+        return SourceTable.open(directory).createManifest().entries().getFirst().statistics();
     }
 
     private void readFile(Path file, byte[] content) throws IOException {

@@ -1,6 +1,7 @@
 package dev.zaffre.storage;
 
 import static dev.zaffre.storage.StorageCluster.WRITER;
+import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.Type;
@@ -18,17 +19,20 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeTest {
-    @Test
-    void aTableOfFormat1IsReadAndPrunedBeforeAndAfterAChange(@TempDir Path root) throws IOException {
+    private static final Call ID_ABOVE_MAXIMUM = new Call(
+            ScalarFunction.GREATER_THAN,
+            List.of(new ColumnReference(0, Type.BIGINT), Literal.of(Type.BIGINT, 2L)),
+            Type.BOOLEAN);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stored-format-1", "stored-format-2", "stored-format-3"})
+    void aStoredTableIsReadAndPrunedBeforeAndAfterAChange(String fixtureName, @TempDir Path root) throws IOException {
         try (StorageCluster cluster = new StorageCluster(root)) {
-            cluster.copyDisk(
-                    Path.of("src/test/resources/stored-format-1")
-                            .toAbsolutePath()
-                            .toString(),
-                    "worker-0");
-            cluster.startNodes(1);
+            startFromFixture(cluster, fixtureName);
             assertItemsAreReadAndPruned(cluster);
 
             DuckDb.writeParquet(cluster.getDataDirectory().resolve("a.parquet"), "SELECT 1 AS x");
@@ -41,13 +45,42 @@ class UpgradeTest {
         }
     }
 
+    /** The file has no {@code column_orders}, the names "a" and "é", and bounds in the order of signed bytes. */
+    @Test
+    void undefinedBoundsThatFormat2StoredPruneNothing(@TempDir Path root) throws IOException {
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            startFromFixture(cluster, "stored-undefined-bounds");
+            Call filter = new Call(
+                    ScalarFunction.EQUAL,
+                    List.of(new ColumnReference(1, Type.VARCHAR), Literal.of(Type.VARCHAR, "a")),
+                    Type.BOOLEAN);
+            try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
+                PlanNode.Scan scan = StorageCluster.createScan(snapshot, "items", filter);
+                List<Split> splits = cluster.getWorker("worker-0")
+                        .storage()
+                        .indexSplits(snapshot.listSplits(scan))
+                        .listCandidates(scan);
+
+                assertThat(cluster.runScan("worker-0", scan, splits, 16)).containsExactly(List.of(0L, "a"));
+            }
+        }
+    }
+
+    private static void startFromFixture(StorageCluster cluster, String fixtureName) throws IOException {
+        cluster.copyDisk(
+                Path.of("src/test/resources", fixtureName).toAbsolutePath().toString(), "worker-0");
+        cluster.startNodes(1);
+        waitUntil("the manifest has statistics", () -> {
+            try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
+                return snapshot.listSplits(StorageCluster.createScan(snapshot, "items", ID_ABOVE_MAXIMUM))
+                        .isEmpty();
+            }
+        });
+    }
+
     private static void assertItemsAreReadAndPruned(StorageCluster cluster) {
-        Call filter = new Call(
-                ScalarFunction.GREATER_THAN,
-                List.of(new ColumnReference(0, Type.BIGINT), Literal.of(Type.BIGINT, 2L)),
-                Type.BOOLEAN);
         try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
-            PlanNode.Scan scan = StorageCluster.createScan(snapshot, "items", filter);
+            PlanNode.Scan scan = StorageCluster.createScan(snapshot, "items", ID_ABOVE_MAXIMUM);
             SplitIndex splits = cluster.getWorker("worker-0").storage().indexSplits(snapshot.listAllSplits(scan));
 
             assertThat(cluster.readTable(snapshot, "items"))

@@ -17,12 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a worker stores beside each copy: all that it needs to verify, prune and scan the file.
  *
- * @param statistics by split, then by column of {@code layout}; absent in format 1
+ * @param statistics by split, then by column of {@code layout}; absent if the stored format is below 3
  */
 public record FileIndex(
         DataFile file, ParquetLayout layout, @Nullable List<List<ChunkStatistics>> statistics) {
-    private static final ChunkStatistics UNKNOWN = new ChunkStatistics(null, null, true, true);
-
     /** Returns the file's entry in a table with {@code columns}, assigned to no worker. */
     public Manifest.Entry createEntry(List<Column> columns) {
         Map<String, ChunkStatistics> unions = new LinkedHashMap<>();
@@ -48,7 +46,9 @@ public record FileIndex(
     public ChunkStatistics getStatistics(int splitIndex, Column column) {
         int columnIndex = layout.findColumn(column.name());
         if (columnIndex >= 0) {
-            return statistics == null ? UNKNOWN : statistics.get(splitIndex).get(columnIndex);
+            return statistics == null
+                    ? ChunkStatistics.UNKNOWN
+                    : statistics.get(splitIndex).get(columnIndex);
         }
         Object value = Partitions.getValue(file.name(), column);
         return ChunkStatistics.ofConstant(

@@ -9,6 +9,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -16,10 +18,11 @@ import java.util.zip.InflaterInputStream;
 
 /**
  * The file format of catalogs, manifests and file indexes: a CRC32C of the rest, a format version and a record in Smile,
- * which is deflated from format 2 on.
+ * which is deflated from format 2 on. Formats 1 and 2 may have bounds that Parquet leaves undefined, so their records are
+ * decoded without statistics, which the nodes then read from the files again.
  */
 public final class MetadataCodec {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int CHECKSUM_SIZE = 4;
     private static final int HEADER_SIZE = 8;
 
@@ -49,31 +52,34 @@ public final class MetadataCodec {
             throw createFormatError(
                     recordClass, "the format version is " + version + ", expected 1 to " + FORMAT_VERSION);
         }
-        if (version == 1 && recordClass == Manifest.class) {
-            return recordClass.cast(upgradeManifest(decode(bytes, Format1Manifest.class)));
-        }
         InputStream body = new ByteArrayInputStream(bytes, HEADER_SIZE, bytes.length - HEADER_SIZE);
+        Class<? extends Record> storedClass =
+                version == 1 && recordClass == Manifest.class ? Format1Manifest.class : recordClass;
         try {
-            T value = Json.BINARY.readValue(version == 1 ? body : new InflaterInputStream(body), recordClass);
+            Record value = Json.BINARY.readValue(version == 1 ? body : new InflaterInputStream(body), storedClass);
             if (value == null) {
                 throw createFormatError(recordClass, "it is null");
             }
-            return value;
+            return recordClass.cast(version < FORMAT_VERSION ? upgradeRecord(value) : value);
         } catch (JacksonException e) {
             throw createFormatError(recordClass, e.getOriginalMessage());
         }
     }
 
-    /** Returns whether the intact result of an {@link #encode} is in format 1. */
-    static boolean isFormat1(byte[] bytes) {
-        return ByteBuffer.wrap(bytes).getInt(CHECKSUM_SIZE) == 1;
-    }
-
-    private static Manifest upgradeManifest(Format1Manifest manifest) {
+    private static Record upgradeRecord(Record value) {
         try {
-            return manifest.upgrade();
+            return switch (value) {
+                case Format1Manifest manifest -> manifest.upgrade();
+                case Manifest manifest ->
+                    manifest.withSample(List.of())
+                            .withEntries(manifest.entries().stream()
+                                    .map(entry -> entry.withStatistics(Map.of()))
+                                    .toList());
+                case FileIndex index -> new FileIndex(index.file(), index.layout(), null);
+                default -> value;
+            };
         } catch (RuntimeException e) {
-            throw createFormatError(Manifest.class, e.toString());
+            throw createFormatError(value.getClass(), e.toString());
         }
     }
 

@@ -113,23 +113,7 @@ public final class StorageDirectory {
         }
     }
 
-    /** Moves the split statistics of format 1 from the manifests to the file indexes, where workers prune by them. */
-    public void upgradeIndexes() throws IOException {
-        for (String manifestId : readCatalog().manifestIds().values()) {
-            byte[] bytes = readStripe(manifestId);
-            if (bytes != null && MetadataCodec.isFormat1(bytes)) {
-                for (Format1Manifest.Entry entry :
-                        MetadataCodec.decode(bytes, Format1Manifest.class).entries()) {
-                    FileIndex index = readIndex(entry.file().id());
-                    if (index != null && index.statistics() == null) {
-                        writeIndex(entry.upgradeIndex(index));
-                    }
-                }
-            }
-        }
-    }
-
-    private void writeIndex(FileIndex index) throws IOException {
+    public void writeIndex(FileIndex index) throws IOException {
         writeBytes(getIndexName(index.file().id()), MetadataCodec.encode(index));
     }
 

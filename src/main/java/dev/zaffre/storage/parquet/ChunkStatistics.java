@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChunkStatistics(
         @Nullable String minimum, @Nullable String maximum, boolean mayHaveNulls, boolean mayHaveValues) {
-    static final ChunkStatistics UNKNOWN = new ChunkStatistics(null, null, true, true);
+    public static final ChunkStatistics UNKNOWN = new ChunkStatistics(null, null, true, true);
 
     /** Returns the statistics of a column that has the same value in every row. */
     public static ChunkStatistics ofConstant(Literal bound) {

@@ -4,15 +4,21 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
 import dev.zaffre.storage.parquet.SchemaConverter.Field;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -33,6 +39,12 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<L
     /** The limit where a split follows the rows of a large page. */
     private static final int MAX_LARGE_SPLIT_ROW_COUNT = 1 << 21;
 
+    public static MemorySegment mapFile(Path path, Arena arena) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+        }
+    }
+
     /** Parses {@code file} and verifies its page CRCs. Malformed input may also cause an unchecked exception. */
     public static ParquetFile parse(MemorySegment file, MemoryContext memory) throws IOException {
         FileMetaData footer = readFooter(file);
@@ -45,31 +57,25 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<L
                 allFields.stream().filter(field -> field.column() != null).toList();
         List<ParquetColumn> columns =
                 fields.stream().map(field -> requireNonNull(field.column())).toList();
-        StatisticsConverter converter = new StatisticsConverter(footer, memory);
         List<SplitLayout> splits = new ArrayList<>();
-        List<List<ChunkStatistics>> statistics = new ArrayList<>();
-        for (RowGroup rowGroup : footer.getRow_groups()) {
-            long rowCount = rowGroup.getNum_rows();
-            if (rowCount == 0) {
-                continue;
-            }
+        for (RowGroup rowGroup : listRowGroups(footer)) {
             List<ChunkPages> pages = new ArrayList<>();
-            List<ChunkStatistics> rowGroupStatistics = new ArrayList<>();
-            for (int index = 0; index < fields.size(); index++) {
-                ColumnMetaData chunk =
-                        rowGroup.getColumns().get(fields.get(index).leafIndex()).getMeta_data();
-                pages.add(new ChunkPages(file, chunk, rowCount));
-                rowGroupStatistics.add(converter.convert(fields.get(index), chunk.getStatistics(), rowCount));
+            for (Field field : fields) {
+                pages.add(new ChunkPages(file, getChunk(rowGroup, field), rowGroup.getNum_rows()));
             }
-            for (SplitLayout split : divideRowGroup(rowGroup, pages)) {
-                splits.add(split);
-                statistics.add(rowGroupStatistics);
-            }
+            splits.addAll(divideRowGroup(rowGroup, pages));
         }
-        return new ParquetFile(columnNames, new ParquetLayout(columns, splits), statistics);
+        ParquetLayout layout = new ParquetLayout(columns, splits);
+        return new ParquetFile(columnNames, layout, convertStatistics(footer, layout, memory));
     }
 
-    private static FileMetaData readFooter(MemorySegment file) throws IOException {
+    /** Returns the {@link #statistics} of a file with {@code layout}, from the bytes after {@link #findFooterOffset}. */
+    public static List<List<ChunkStatistics>> readStatistics(
+            MemorySegment file, ParquetLayout layout, MemoryContext memory) throws IOException {
+        return convertStatistics(readFooter(file), layout, memory);
+    }
+
+    public static long findFooterOffset(MemorySegment file) throws IOException {
         long size = file.byteSize();
         if (size < 12 || file.get(JAVA_INT_UNALIGNED, 0) != MAGIC || file.get(JAVA_INT_UNALIGNED, size - 4) != MAGIC) {
             throw new IOException("it is not a Parquet file: its " + size + " bytes do not start and end with PAR1");
@@ -78,8 +84,44 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<L
         if (footerSize < 0 || footerSize > size - 12) {
             throw new IOException("the footer has the invalid size " + footerSize);
         }
-        byte[] footer = file.asSlice(size - 8 - footerSize, footerSize).toArray(JAVA_BYTE);
-        return ThriftReader.readStruct(new FileMetaData(), new ByteArrayInputStream(footer), footerSize);
+        return size - 8 - footerSize;
+    }
+
+    private static FileMetaData readFooter(MemorySegment file) throws IOException {
+        long offset = findFooterOffset(file);
+        byte[] footer = file.asSlice(offset, file.byteSize() - 8 - offset).toArray(JAVA_BYTE);
+        return ThriftReader.readStruct(new FileMetaData(), new ByteArrayInputStream(footer), footer.length);
+    }
+
+    private static List<List<ChunkStatistics>> convertStatistics(
+            FileMetaData footer, ParquetLayout layout, MemoryContext memory) throws IOException {
+        Map<String, Field> fieldsByName =
+                Maps.uniqueIndex(SchemaConverter.convertSchema(footer.getSchema()), Field::name);
+        StatisticsConverter converter = new StatisticsConverter(footer, memory);
+        List<List<ChunkStatistics>> statistics = new ArrayList<>();
+        Iterator<SplitLayout> splits = layout.splits().iterator();
+        for (RowGroup rowGroup : listRowGroups(footer)) {
+            long rowCount = rowGroup.getNum_rows();
+            List<ChunkStatistics> rowGroupStatistics = layout.columns().stream()
+                    .map(column -> fieldsByName.get(column.name()))
+                    .map(field ->
+                            converter.convert(field, getChunk(rowGroup, field).getStatistics(), rowCount))
+                    .toList();
+            for (long row = 0; row < rowCount; row += splits.next().rowCount()) {
+                statistics.add(rowGroupStatistics);
+            }
+        }
+        return statistics;
+    }
+
+    private static List<RowGroup> listRowGroups(FileMetaData footer) {
+        return footer.getRow_groups().stream()
+                .filter(rowGroup -> rowGroup.getNum_rows() != 0)
+                .toList();
+    }
+
+    private static ColumnMetaData getChunk(RowGroup rowGroup, Field field) {
+        return rowGroup.getColumns().get(field.leafIndex()).getMeta_data();
     }
 
     private static List<SplitLayout> divideRowGroup(RowGroup rowGroup, List<ChunkPages> chunks) throws IOException {

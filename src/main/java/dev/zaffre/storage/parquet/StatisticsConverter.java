@@ -1,6 +1,7 @@
 package dev.zaffre.storage.parquet;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
@@ -28,16 +29,20 @@ final class StatisticsConverter {
     /** Arrow before 4.0, which has its own name for the writer, misorders negative decimals (PARQUET-1655). */
     private final boolean hasInvalidDecimalBounds;
 
-    /** By leaf index. Some writers omit them, and use the order of the type. */
-    private final @Nullable List<ColumnOrder> columnOrders;
+    /** Trino omits {@code column_orders}, but writes {@code min_value} and {@code max_value} only in the type's order. */
+    private final boolean hasImplicitTypeOrder;
+
+    /** By leaf index. */
+    private final List<ColumnOrder> columnOrders;
 
     private final ByteArena stringBytes;
     private final Buffer value;
 
     StatisticsConverter(FileMetaData footer, MemoryContext memory) {
-        String createdBy = footer.getCreated_by();
-        columnOrders = footer.getColumn_orders();
-        hasInvalidDecimalBounds = createdBy != null && createdBy.startsWith("parquet-cpp version");
+        String createdBy = requireNonNullElse(footer.getCreated_by(), "");
+        columnOrders = requireNonNullElse(footer.getColumn_orders(), List.of());
+        hasImplicitTypeOrder = createdBy.startsWith("parquet-mr-trino version");
+        hasInvalidDecimalBounds = createdBy.startsWith("parquet-cpp version");
         stringBytes = new ByteArena(memory);
         value = memory.allocate(16);
     }
@@ -50,13 +55,13 @@ final class StatisticsConverter {
         boolean isNullCountKnown = statistics.isSetNull_count();
         boolean mayHaveNulls = column.optional() && !(isNullCountKnown && statistics.getNull_count() == 0);
         boolean mayHaveValues = !(isNullCountKnown && statistics.getNull_count() == rowCount);
-        // The deprecated bounds are in signed order, whatever the type.
-        boolean useDeprecated = !statistics.isSetMin_value() && hasSignedOrder(column.format());
+        // The deprecated bounds are in signed order, whatever the type and the column order.
+        boolean useDeprecated = !statistics.isSetMin_value() || !hasTypeOrder(field.leafIndex());
         byte[] minimum = useDeprecated ? statistics.getMin() : statistics.getMin_value();
         byte[] maximum = useDeprecated ? statistics.getMax() : statistics.getMax_value();
         if (minimum == null
                 || maximum == null
-                || hasUnknownOrder(field.leafIndex())
+                || (useDeprecated && !hasSignedOrder(column.format()))
                 || column.format() == Format.TIMESTAMP_INT96
                 || (hasInvalidDecimalBounds && column.format() == Format.BIG_ENDIAN_DECIMAL)) {
             return new ChunkStatistics(null, null, mayHaveNulls, mayHaveValues);
@@ -78,10 +83,9 @@ final class StatisticsConverter {
         return new ChunkStatistics(minimumText, maximumText, mayHaveNulls, mayHaveValues);
     }
 
-    private boolean hasUnknownOrder(int leafIndex) {
-        return columnOrders != null
-                && leafIndex < columnOrders.size()
-                && !columnOrders.get(leafIndex).isSetTYPE_ORDER();
+    /** Without a known column order, {@code min_value} and {@code max_value} are undefined. */
+    private boolean hasTypeOrder(int leafIndex) {
+        return leafIndex < columnOrders.size() ? columnOrders.get(leafIndex).isSetTYPE_ORDER() : hasImplicitTypeOrder;
     }
 
     private static boolean hasSignedOrder(Format format) {

@@ -56,13 +56,20 @@ public final class Holdings {
         return holdersByFileId.getOrDefault(fileId, List.of());
     }
 
-    /** Returns the addresses of the workers that hold a file. */
-    public synchronized List<NodeAddress> listSources(long fileId) {
-        List<NodeAddress> addresses = new ArrayList<>();
+    /** Returns the workers that hold a file. */
+    public synchronized List<Worker> listHolders(long fileId) {
+        List<Worker> holders = new ArrayList<>();
         for (String workerId : getHolders(fileId)) {
-            addresses.add(Objects.requireNonNull(workers.get(workerId)).report().address());
+            holders.add(Objects.requireNonNull(workers.get(workerId)));
         }
-        return addresses;
+        return holders;
+    }
+
+    /** Returns the addresses of the workers that hold a file. */
+    public List<NodeAddress> listSources(long fileId) {
+        return listHolders(fileId).stream()
+                .map(worker -> worker.report().address())
+                .toList();
     }
 
     /** Returns the workers in the order of their ids. */

@@ -68,12 +68,6 @@ public final class Reconciler {
         this.recoveryTimeout = recoveryTimeout;
         this.repairRate = repairRate;
         directory.deleteTemporaryFiles();
-        try {
-            directory.upgradeIndexes();
-        } catch (IOException e) {
-            LOGGER.warn(
-                    "Some files are not pruned until the next start, which upgrades their indexes: {}", e.toString());
-        }
         String workerId = transport.getSelf().nodeId();
         catalog = new CatalogStore(directory, state -> state.listAssignedStripeIds(workerId));
         files = new FileStore(directory, () -> {

@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema.TableColumn;
-import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.testing.Fuzzer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -18,7 +15,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -38,17 +34,9 @@ class StoredFormatTest {
     private record UnknownCatalog(String unknownField) {}
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored-format-1", "stored-format-2"})
-    void everyFormatOpensWhole(String fixtureName, @TempDir Path nodeDirectory) throws IOException {
-        Path tables = Files.createDirectory(nodeDirectory.resolve("tables"));
-        try (DirectoryStream<Path> paths =
-                Files.newDirectoryStream(Path.of("src/test/resources", fixtureName, "tables"))) {
-            for (Path path : paths) {
-                Files.copy(path, tables.resolve(path.getFileName()));
-            }
-        }
-        StorageDirectory directory = new StorageDirectory(nodeDirectory);
-        directory.upgradeIndexes();
+    @ValueSource(strings = {"stored-format-1", "stored-format-2", "stored-format-3"})
+    void everyFormatOpensWhole(String fixtureName) throws IOException {
+        StorageDirectory directory = new StorageDirectory(Path.of("src/test/resources", fixtureName));
         CatalogState catalog = directory.readCatalog();
         List<String> stripeIds = catalog.listStripeIds(catalog.manifestIds().get("items"));
         Manifest manifest = MetadataCodec.decode(
@@ -66,10 +54,6 @@ class StoredFormatTest {
         assertThat(index.file())
                 .usingRecursiveComparison()
                 .isEqualTo(DataFile.compute(entry.name(), MemorySegment.ofArray(content)));
-        assertThat(index.getStatistics(0, new Column("id", Type.INTEGER)))
-                .isEqualTo(new ChunkStatistics("0", "2", false, true))
-                .isEqualTo(entry.statistics().get("id"))
-                .isEqualTo(manifest.sample().getFirst().statistics().get("id"));
     }
 
     @Test
@@ -91,7 +75,7 @@ class StoredFormatTest {
 
     @ParameterizedTest
     @Tag(Fuzzer.TAG)
-    @ValueSource(strings = {"stored-format-1", "stored-format-2"})
+    @ValueSource(strings = {"stored-format-1", "stored-format-2", "stored-format-3"})
     void malformedMetadataIsRefused(String fixtureName) throws Exception {
         StorageDirectory directory = new StorageDirectory(Path.of("src/test/resources", fixtureName));
         long fileId = directory.listFileIds().iterator().next();
@@ -107,20 +91,19 @@ class StoredFormatTest {
         new Fuzzer("metadata files", 300, isDamage)
                 .assertDetectsChanges(file, bytes -> Json.BINARY.valueToTree(MetadataCodec.decode(bytes, recordClass)));
 
-        boolean isFormat1 = MetadataCodec.isFormat1(file);
+        int version = ByteBuffer.wrap(file).getInt(4);
         byte[] body = Arrays.copyOfRange(file, 8, file.length);
-        byte[] content = isFormat1 ? body : new InflaterInputStream(new ByteArrayInputStream(body)).readAllBytes();
+        byte[] content = version == 1 ? body : new InflaterInputStream(new ByteArrayInputStream(body)).readAllBytes();
         new Fuzzer("metadata records", 600, isDamage.or(Fuzzer.hasCode(ErrorCode.INVALID_CONFIGURATION)))
                 .assertSurvives(
-                        content,
-                        bytes -> requireNonNull(MetadataCodec.decode(addHeader(bytes, isFormat1), recordClass)));
+                        content, bytes -> requireNonNull(MetadataCodec.decode(addHeader(bytes, version), recordClass)));
     }
 
     /** Returns a file of {@code content} with a valid checksum. */
-    private static byte[] addHeader(byte[] content, boolean isFormat1) throws IOException {
+    private static byte[] addHeader(byte[] content, int version) throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
-        file.write(ByteBuffer.allocate(8).putInt(4, isFormat1 ? 1 : 2).array());
-        try (OutputStream body = isFormat1 ? file : new DeflaterOutputStream(file)) {
+        file.write(ByteBuffer.allocate(8).putInt(4, version).array());
+        try (OutputStream body = version == 1 ? file : new DeflaterOutputStream(file)) {
             body.write(content);
         }
         byte[] bytes = file.toByteArray();
