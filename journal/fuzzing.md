@@ -54,7 +54,6 @@ it is direct (zero-filled tables, in two runs; up to 233 ms while the machine wa
 ## What remains
 
 - Parquet pages without a CRC can be damaged before the import without any sign. Block checksums protect them from then on.
-- A frame's checksum does not cover its position. A disk that swaps two whole frames of equal size is not detected.
 - A well-formed control message from an authenticated peer is trusted: its plan is decoded here, but not executed.
 - An offset within a section that passed its hash is an `IndexOutOfBoundsException`, and so an `INTERNAL_ERROR`.
 - Deflated metadata with a valid checksum has no limit on its inflated size.

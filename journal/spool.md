@@ -50,6 +50,9 @@ all columns 4.5 ns, decoding 1.4 to 2.7 ns. Decoding to Arrow runs at 35 to 46M 
 - Separate unpacking loops for widths 1, 2 and 4 made no difference that the noise let through.
 - Timestamps were 30% of the JSON time. Caching the text of a day, together with a branch-free path for strings of up
   to 16 bytes, took JSON from about 4.6 to 5.1M rows/s and more; the two were not timed apart.
+- A frame's checksum does not cover its position, so a disk that swapped two frames of equal size changed an answer. The
+  index in memory now has a hash of each block's checksums. A position inside the checksum would have changed the frame
+  format, and would still accept a file of an earlier process.
 
 ## Buffers
 

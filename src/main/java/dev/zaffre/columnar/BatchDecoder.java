@@ -42,10 +42,14 @@ public final class BatchDecoder {
         return readField(header, FrameFormat.ROW_COUNT_INDEX, "row count", 0, BatchEncoder.MAX_ROW_COUNT);
     }
 
+    public static int getChecksum(Buffer header) {
+        return header.getInt(FrameFormat.CHECKSUM_INDEX);
+    }
+
     /** Throws DATA_CORRUPT if the frame differs from what was encoded. Call it on frames from a disk or a socket. */
     public static void verifyChecksum(Buffer frame) {
         int actualChecksum = FrameFormat.computeChecksum(frame, getCheckedSize(frame));
-        int expectedChecksum = frame.getInt(FrameFormat.CHECKSUM_INDEX);
+        int expectedChecksum = getChecksum(frame);
         if (actualChecksum != expectedChecksum) {
             throw createCorruptionError("checksum is %08x, expected %08x".formatted(actualChecksum, expectedChecksum));
         }

@@ -112,7 +112,6 @@ public final class PageCursor implements AutoCloseable {
         if (unreadFrames.size() == 0) {
             frameEndRow = result.copyBlock(nextRow, this::prepareBlockBuffer);
         }
-        BatchDecoder.verifyChecksum(unreadFrames);
         frameFirstRow = frameEndRow;
         frameEndRow += BatchDecoder.getRowCount(unreadFrames);
         if (frameEndRow > nextRow) {

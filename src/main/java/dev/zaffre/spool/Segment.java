@@ -1,5 +1,9 @@
 package dev.zaffre.spool;
 
+import dev.zaffre.columnar.BatchDecoder;
+import dev.zaffre.columnar.Hashing;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.SegmentAllocator.Allocation;
@@ -24,8 +28,35 @@ final class Segment {
         DISCARDED
     }
 
-    /** A run of whole frames, which is the unit of reading. */
-    record Block(long firstRow, int offset, int size) {}
+    /**
+     * A run of whole frames, which is the unit of reading.
+     *
+     * @param hash of the frames' checksums in order, because an intact frame may still be at the wrong position
+     */
+    record Block(long firstRow, int offset, int size, long hash) {
+        /** Throws DATA_CORRUPT unless {@code bytes} are this block's frames. */
+        void verifyFrames(Buffer bytes) {
+            Block actual = new Block(firstRow, offset, 0, 0);
+            while (actual.size < size) {
+                Buffer frame = bytes.slice(actual.size, size - actual.size);
+                BatchDecoder.verifyChecksum(frame);
+                actual = actual.addFrame(frame);
+            }
+            if (!actual.equals(this)) {
+                throw new ZaffreException(
+                        ErrorCode.DATA_CORRUPT,
+                        "The frames at segment offset " + offset + " are not those that were written there");
+            }
+        }
+
+        private Block addFrame(Buffer frame) {
+            return new Block(
+                    firstRow,
+                    offset,
+                    size + BatchDecoder.getFrameSize(frame),
+                    Hashing.combine(hash, BatchDecoder.getChecksum(frame)));
+        }
+    }
 
     final long id;
     final long firstRow;
@@ -66,15 +97,11 @@ final class Segment {
         frame.copyTo(0, buffer, size, frameSize);
     }
 
-    void indexFrame(int frameSize, int rowCount) {
-        if (!blocks.isEmpty() && blocks.getLast().size() < MIN_BLOCK_SIZE) {
-            Block block = blocks.removeLast();
-            blocks.add(new Block(block.firstRow(), block.offset(), block.size() + frameSize));
-        } else {
-            blocks.add(new Block(endRow, size, frameSize));
-        }
-        size += frameSize;
-        endRow += rowCount;
+    void indexFrame(Buffer frame) {
+        boolean extendsBlock = !blocks.isEmpty() && blocks.getLast().size() < MIN_BLOCK_SIZE;
+        blocks.add((extendsBlock ? blocks.removeLast() : new Block(endRow, size, 0, 0)).addFrame(frame));
+        size += BatchDecoder.getFrameSize(frame);
+        endRow += BatchDecoder.getRowCount(frame);
     }
 
     Block findBlock(long row) {

@@ -1,5 +1,6 @@
 package dev.zaffre.spool;
 
+import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.spool.Segment.State;
 import java.util.ArrayDeque;
@@ -84,11 +85,11 @@ final class SegmentLog {
         return lastSegment;
     }
 
-    void endAppend(Segment segment, int frameSize, int frameRowCount) {
+    void endAppend(Segment segment, Buffer frame) {
         segment.isAppending = false;
         if (segment.state != State.DISCARDED) {
-            segment.indexFrame(frameSize, frameRowCount);
-            appendedBytes += frameSize;
+            segment.indexFrame(frame);
+            appendedBytes += BatchDecoder.getFrameSize(frame);
             appendedRowCount = segment.endRow;
             rowCount = segment.state == State.PENDING ? rowCount : segment.endRow;
         }

@@ -46,7 +46,7 @@ public final class SpooledResult implements ResultWriter {
             abortResult(ZaffreException.from(e));
         }
         lock.update(() -> {
-            state.log.endAppend(segment, frameSize, rowCount);
+            state.log.endAppend(segment, frame);
             state.propagateChanges();
             if (state.log.hasPendingSegments()) {
                 spool.scheduler.addBlockedResult(state);
@@ -136,8 +136,8 @@ public final class SpooledResult implements ResultWriter {
     }
 
     /**
-     * Copies the block that holds {@code row} to a buffer from {@code allocator}, and returns the block's first row. The
-     * segment is pinned only meanwhile, so that a slow reader holds no spool space.
+     * Copies the block that holds {@code row} to a buffer from {@code allocator}, verifies it and returns its first row.
+     * The segment is pinned only meanwhile, so that a slow reader holds no spool space.
      */
     long copyBlock(long row, IntFunction<Buffer> allocator) {
         PinnedBlock pinned = lock.updateAndGet(() -> pinBlock(row));
@@ -149,6 +149,7 @@ public final class SpooledResult implements ResultWriter {
             } else {
                 spool.store.readSegment(pinned.segment().id, block.offset(), target);
             }
+            block.verifyFrames(target);
             return block.firstRow();
         } catch (IOException e) {
             throw new ZaffreException(ErrorCode.DATA_CORRUPT, e.toString(), e);

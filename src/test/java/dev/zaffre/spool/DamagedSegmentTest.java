@@ -1,11 +1,16 @@
 package dev.zaffre.spool;
 
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.testing.Fuzzer;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +38,25 @@ class DamagedSegmentTest {
 
         new Fuzzer("spool segments", 300, Fuzzer.hasCode(ErrorCode.DATA_CORRUPT))
                 .assertSurvives(validSegment, bytes -> checkResult(_ -> bytes));
+    }
+
+    @Test
+    void swappedFramesOfEqualSizeFailTheQuery() {
+        SpooledResult result = spool.admitResult(NumberedRows.TYPES, 0);
+        for (long firstNumber : List.of(100L, 151L)) {
+            NumberedRows.appendFrame(result, firstNumber, FRAME_ROW_COUNT);
+            NumberedRows.awaitSpace(result);
+        }
+        result.finish();
+        waitUntil("both frames are on disk", () -> spool.getUsage().memoryBytes() == 0);
+        assertThat(store.segments.get(0L)).hasSameSizeAs(store.segments.get(1L));
+        store.segments.put(0L, store.segments.put(1L, store.segments.get(0L)));
+
+        try (PageCursor cursor =
+                result.openCursor(result.awaitPage(new PageRequest(0, 1, 0)).join())) {
+            assertThatThrownBy(cursor::readBatch).hasMessageContaining("not those that were written there");
+        }
+        assertThat(result.whenFailed().join().getCode()).isEqualTo(ErrorCode.DATA_CORRUPT);
     }
 
     /** Spools a result, changes its first segment, checks all rows, and returns the changed segment. */
