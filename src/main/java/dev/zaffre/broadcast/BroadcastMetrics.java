@@ -9,7 +9,9 @@ record BroadcastMetrics(LongAdder builds, LongAdder loads, LongAdder sentBytes, 
         return new BroadcastMetrics(
                 metrics.registerCounter("zaffre_broadcast_builds_total", "Hash tables built here."),
                 metrics.registerCounter("zaffre_broadcast_loads_total", "Hash tables opened here for probing."),
-                metrics.registerCounter("zaffre_broadcast_sent_bytes_total", "Bytes of images sent."),
-                metrics.registerCounter("zaffre_broadcast_received_bytes_total", "Bytes of images received."));
+                metrics.registerCounter(
+                        "zaffre_broadcast_sent_bytes_total", "Bytes of images sent, before compression."),
+                metrics.registerCounter(
+                        "zaffre_broadcast_received_bytes_total", "Bytes of images received, after decompression."));
     }
 }

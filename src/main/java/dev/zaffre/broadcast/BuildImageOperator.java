@@ -62,13 +62,15 @@ final class BuildImageOperator implements Operator {
 
     @Override
     public void addInput(Batch batch) {
-        if (request.shared() && batch.sourceId() == Batch.NO_SOURCE) {
-            throw new IllegalArgumentException("A batch without a sourceId has no position in the table order");
-        }
+
         if (batch.rowCount() > KeyIndex.MAX_ROW_COUNT - table.getRowCount()) {
             throw createTooLargeException(KeyIndex.MAX_ROW_COUNT + " rows");
         }
-        table.append(batch);
+        if (request.shared()) {
+            table.appendCompressed(batch);
+        } else {
+            table.append(batch);
+        }
         checkSize(BroadcastSettings.MAX_SIZE.key(), maxSize);
         if (!request.shared()) {
             checkSize("worker.memory_limit", context.getMemory().getPool().getLimit());

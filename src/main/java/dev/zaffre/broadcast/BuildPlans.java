@@ -25,8 +25,9 @@ final class BuildPlans {
     static QueryPlan createTablePlan(TableImage table, List<Column> columns, BuildRequest request, LiveWorker builder) {
         List<Integer> outputs = IntStream.range(0, columns.size()).boxed().toList();
         PlanNode scan = new PlanNode.Scan(table.tableName(), table.tableVersion(), columns, null, outputs);
-        // The table's size is not known here, and every query waits for it, so it gets as many tasks as it has splits.
-        Fragment scanFragment = new Fragment(0, scan, Placement.SOURCE, GATHER, Integer.MAX_VALUE, null);
+        PlanNode compression = new PlanNode.CompressStrings(scan, request.keys());
+        // Every query waits for the scan, so it gets as many tasks as it has splits.
+        Fragment scanFragment = new Fragment(0, compression, Placement.SOURCE, GATHER, Integer.MAX_VALUE, null);
         PlanNode input = new PlanNode.RemoteSource(List.of(0), scan.getOutputTypes());
         return appendBuild(List.of(), List.of(scanFragment), input, Integer.MAX_VALUE, request, builder);
     }

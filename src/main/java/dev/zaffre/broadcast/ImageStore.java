@@ -20,6 +20,7 @@ import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.PlanNode.BuildImage;
 import dev.zaffre.plan.PlanNode.UnmatchedRows;
@@ -117,6 +118,10 @@ public final class ImageStore implements AutoCloseable {
         BitSet columnIndexes = UnmatchedRowsOperatorFactory.findImageColumns(node);
         return new UnmatchedRowsOperatorFactory(
                 node, openImage(descriptor, node.imageTypes(), columnIndexes, fragment));
+    }
+
+    public static OperatorFactory createCompressionFactory(PlanNode.CompressStrings node) {
+        return context -> new CompressStringsOperator(node, context);
     }
 
     /** Returns the factory of a build, whose operator finishes before its input if this worker has the sections. */

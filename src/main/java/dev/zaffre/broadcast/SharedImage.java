@@ -7,6 +7,7 @@ import dev.zaffre.broadcast.cache.SectionProtocol;
 import dev.zaffre.broadcast.cache.SectionProtocol.ImageReference;
 import dev.zaffre.broadcast.cache.SectionProtocol.SectionList;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class SharedImage {
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
     /** Bounds the connections of a search. A section that none of so many workers holds is cheaper to build again. */
     private static final int MAX_SEARCHED_WORKER_COUNT = 32;
+
+    /** A smaller table is built faster by one plan than by two consecutive ones. */
+    private static final long MIN_PARALLEL_BUILD_ROW_COUNT = 1_000_000;
 
     private record Location(SectionId id, LiveWorker holder) {}
 
@@ -46,7 +51,7 @@ final class SharedImage {
     private final Map<String, Location> locationsByName = new HashMap<>();
 
     @GuardedBy("this")
-    private final Set<LiveWorker> formerHolders = new LinkedHashSet<>();
+    private final Map<String, LiveWorker> formerHoldersByName = new HashMap<>();
 
     @GuardedBy("this")
     private final List<Resolution> resolutions = new ArrayList<>();
@@ -91,7 +96,7 @@ final class SharedImage {
         Location location = locationsByName.get(id.name());
         if (location != null && location.holder().address().equals(source)) {
             locationsByName.remove(id.name());
-            formerHolders.add(location.holder());
+            formerHoldersByName.put(id.name(), location.holder());
         }
     }
 
@@ -111,7 +116,7 @@ final class SharedImage {
     private void runResolution(TableImage spec, Resolution resolution) {
         try {
             try {
-                findOrBuild(spec, resolution.sectionNames());
+                findOrBuildSections(spec, resolution.sectionNames());
             } finally {
                 synchronized (this) {
                     resolutions.remove(resolution);
@@ -123,11 +128,33 @@ final class SharedImage {
         }
     }
 
-    private void findOrBuild(TableImage spec, Set<String> names) {
+    /** Gives each of several string columns of a large table its own builder. They follow the index, which they name. */
+    private void findOrBuildSections(TableImage spec, Set<String> names) {
+        Set<String> stringNames = spec.columns().stream()
+                .filter(column -> column.type().getLayout() == Layout.STRING)
+                .map(SharedImage::getSectionName)
+                .filter(names::contains)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        spec.keys()
+                .forEach(key -> stringNames.remove(getSectionName(spec.columns().get(key))));
+        if (stringNames.size() < 2 || spec.rowCount() < MIN_PARALLEL_BUILD_ROW_COUNT) {
+            stringNames.clear();
+        }
+        Set<String> otherNames = new LinkedHashSet<>(names);
+        otherNames.removeAll(stringNames);
+        findOrBuild(spec, otherNames, imageId);
+        Futures.whenAllEnd(stringNames.stream()
+                        .map(name -> CompletableFuture.runAsync(
+                                () -> findOrBuild(spec, Set.of(name), imageId + name), Thread::startVirtualThread))
+                        .toList())
+                .join();
+    }
+
+    private void findOrBuild(TableImage spec, Set<String> names, String builderKey) {
         List<LiveWorker> failedBuilders = new ArrayList<>();
         while (true) {
-            LiveWorker builder = cluster.chooseBuilder(imageId, failedBuilders);
-            Set<LiveWorker> likelyHolders = takeFormerHolders();
+            LiveWorker builder = cluster.chooseBuilder(builderKey, failedBuilders);
+            Set<LiveWorker> likelyHolders = takeFormerHolders(names);
             likelyHolders.retainAll(cluster.liveWorkers().get());
             likelyHolders.add(builder);
             if (search(likelyHolders, names)
@@ -214,9 +241,14 @@ final class SharedImage {
         }
     }
 
-    private synchronized Set<LiveWorker> takeFormerHolders() {
-        Set<LiveWorker> holders = new LinkedHashSet<>(formerHolders);
-        formerHolders.clear();
+    private synchronized Set<LiveWorker> takeFormerHolders(Set<String> names) {
+        Set<LiveWorker> holders = new LinkedHashSet<>();
+        for (String name : names) {
+            LiveWorker holder = formerHoldersByName.remove(name);
+            if (holder != null) {
+                holders.add(holder);
+            }
+        }
         return holders;
     }
 

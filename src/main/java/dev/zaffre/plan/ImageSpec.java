@@ -11,7 +11,8 @@ public sealed interface ImageSpec {
     List<Integer> keys();
 
     /** Every row of a table version, shared across queries. {@code columns} holds the keys and the referenced columns. */
-    record TableImage(int id, String tableName, String tableVersion, List<Column> columns, List<Integer> keys)
+    record TableImage(
+            int id, String tableName, String tableVersion, long rowCount, List<Column> columns, List<Integer> keys)
             implements ImageSpec {}
 
     /** The result of a subquery, private to its query. The ROOT fragment of {@code plan} runs on the builder. */

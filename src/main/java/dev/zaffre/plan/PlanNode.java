@@ -124,6 +124,18 @@ public sealed interface PlanNode {
         }
     }
 
+    /**
+     * Compresses the long strings of a scan for the {@link BuildImage} of a table, except in the columns {@code keys}. A
+     * header row precedes each split: each of its strings holds the symbols of its column, or is empty if the column is not
+     * compressed in that split.
+     */
+    record CompressStrings(PlanNode input, List<Integer> keys) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return input.getOutputTypes();
+        }
+    }
+
     /** Builds the image that {@code request} describes from its input, in one task, and emits one row that locates it. */
     record BuildImage(PlanNode input, String request) implements PlanNode {
         @Override

@@ -75,6 +75,7 @@ public final class PlanPrinter {
             case PlanNode.UnmatchedRows rows ->
                 "UnmatchedRows image=" + rows.imageId() + formatOption("build_filter", rows.buildFilter()) + " outputs="
                         + rows.buildOutputs();
+            case PlanNode.CompressStrings _ -> "CompressStrings";
             case PlanNode.BuildImage _ -> "BuildImage";
             case PlanNode.LookupJoin join ->
                 "LookupJoin " + join.joinType() + " " + join.tableName() + format(join.lookupColumns(), Column::name)

@@ -1,6 +1,7 @@
 package dev.zaffre.worker;
 
 import dev.zaffre.broadcast.ImageDescriptor;
+import dev.zaffre.broadcast.ImageStore;
 import dev.zaffre.dispatch.NodeBindings;
 import dev.zaffre.dispatch.ScanStep;
 import dev.zaffre.dispatch.layout.TaskGroup;
@@ -42,6 +43,7 @@ record WorkerBindings(
                 services.images().createJoinFactory(join, getImage(join.imageId()), fragment);
             case PlanNode.UnmatchedRows rows ->
                 services.images().createUnmatchedRowsFactory(rows, getImage(rows.imageId()), fragment);
+            case PlanNode.CompressStrings compression -> ImageStore.createCompressionFactory(compression);
             case PlanNode.BuildImage build -> services.images().createBuildFactory(build);
             case PlanNode.LookupJoin join -> services.lookups().createJoinFactory(join, lookupVersions, fragment);
             default -> throw new IllegalArgumentException(step.getClass().getSimpleName() + " reads no data");

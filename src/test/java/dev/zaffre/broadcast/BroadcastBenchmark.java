@@ -100,7 +100,7 @@ final class BroadcastBenchmark {
                 }
             };
         });
-        TableImage spec = new TableImage(0, "product", "1", columns, List.of(0));
+        TableImage spec = new TableImage(0, "product", "1", 0, columns, List.of(0));
         ImageDescriptor descriptor = cluster.acquireDescriptor(spec);
         System.out.printf("build %s: %d ms%n", List.of(columnNames), (System.nanoTime() - startNanos[0]) / 1_000_000);
         descriptor

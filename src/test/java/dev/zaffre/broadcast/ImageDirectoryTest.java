@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec.TableImage;
@@ -13,8 +14,10 @@ import dev.zaffre.plan.JoinType;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +86,40 @@ class ImageDirectoryTest {
         assertThat(cluster.scans.getLast().columns()).extracting(Column::name).containsExactly("c2");
         assertThat(cluster.sumMetric("builds")).isEqualTo(1);
         assertThat(cluster.workers).allMatch(worker -> worker.getMetric("loads") == 1);
+    }
+
+    @Test
+    void eachStringColumnOfALargeTableHasItsOwnBuildThatOtherCoordinatorsFind() {
+        TableImage largeSpec =
+                new TableImage(spec.id(), spec.tableName(), spec.tableVersion(), 10_000_000, spec.columns(), KEY);
+
+        ImageDescriptor descriptor = cluster.acquireDescriptor(largeSpec);
+        ImageLease otherLease =
+                cluster.createDirectory().acquire(List.of(largeSpec)).join();
+
+        assertThat(listSections(otherLease)).isEqualTo(descriptor.listSections());
+        assertThat(cluster.scans).hasSize(3).allMatch(scan -> scan.columns().size() == 1);
+        cluster.workers.forEach(worker -> table.verifyJoin(worker, descriptor));
+    }
+
+    @Test
+    void textKeepsItsValuesIfOnlySomeSplitsCompressIt() {
+        // The five splits have 2,000 rows each. The second has few distinct values, and the fourth short ones.
+        String prefix = "a long and repeated text é ".repeat(4);
+        List<List<Object>> rows = IntStream.range(0, 10_000)
+                .mapToObj(row -> Arrays.<Object>asList(
+                        prefix + row,
+                        row % 50 == 0
+                                ? null
+                                : row / 2_000 == 1 ? prefix + row % 3 : row / 2_000 == 3 ? "" + row : prefix + row))
+                .toList();
+        table = TestTable.create(cluster, List.of(Type.VARCHAR, Type.VARCHAR), rows);
+
+        ImageDescriptor descriptor = cluster.acquireDescriptor(table.createSpec(KEY));
+
+        // The builder alone would not compress a column of less than 1 MB.
+        assertThat(descriptor.columns().getLast().id().size()).isLessThan(500_000);
+        table.verifyJoin(cluster.workers.getFirst(), descriptor);
     }
 
     @Test

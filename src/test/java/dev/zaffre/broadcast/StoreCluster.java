@@ -2,10 +2,13 @@ package dev.zaffre.broadcast;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.execution.ValuesOperator;
 import dev.zaffre.plan.Fragment;
@@ -25,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -231,14 +235,50 @@ final class StoreCluster implements AutoCloseable {
             throw new ZaffreException(
                     ErrorCode.WORKER_LOST, "Lost " + builder.identity().id());
         }
-        OperatorFactory source;
+        OperatorFactory build = builder.store().createBuildFactory((BuildImage) fragment.root());
         if (fragment.getSource() instanceof PlanNode.Values values) {
-            source = context -> new ValuesOperator(values, context);
-        } else {
-            Scan scan = (Scan) plan.fragments().getFirst().root();
-            scans.add(scan);
-            source = scanFactoriesByVersion.get(scan.tableVersion()).apply(scan);
+            return builder.harness().run(context -> new ValuesOperator(values, context), build);
         }
-        return builder.harness().run(source, builder.store().createBuildFactory((BuildImage) fragment.root()));
+        PlanNode.CompressStrings compression =
+                (PlanNode.CompressStrings) plan.fragments().getFirst().root();
+        Scan scan = (Scan) compression.input();
+        scans.add(scan);
+        OperatorFactory source = scanFactoriesByVersion.get(scan.tableVersion()).apply(scan);
+        return builder.harness().run(source, context -> compressEachSplit(compression, context), build);
+    }
+
+    /** The source interleaves splits as several scan tasks would, each of which has its own operator. */
+    private static Operator compressEachSplit(PlanNode.CompressStrings node, OperatorContext context) {
+        return new Operator() {
+            private final Map<Integer, Operator> operatorsBySplit = new HashMap<>();
+            private Operator current = new CompressStringsOperator(node, context);
+
+            @Override
+            public boolean needsInput() {
+                return current.needsInput();
+            }
+
+            @Override
+            public void addInput(Batch batch) {
+                current = operatorsBySplit.computeIfAbsent(
+                        batch.sourceId(), _ -> new CompressStringsOperator(node, context));
+                current.addInput(batch);
+            }
+
+            @Override
+            public void finishInput() {
+                current.finishInput();
+            }
+
+            @Override
+            public Batch getOutput() {
+                return current.getOutput();
+            }
+
+            @Override
+            public boolean isFinished() {
+                return current.isFinished();
+            }
+        };
     }
 }

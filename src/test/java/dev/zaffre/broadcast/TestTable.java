@@ -63,7 +63,7 @@ record TestTable(String version, List<Type> types, List<List<Object>> rows) {
         List<Column> columns = columnIndexes.stream()
                 .map(index -> new Column("c" + index, types.get(index)))
                 .toList();
-        return new TableImage(IMAGE_ID, NAME, version, columns, keys);
+        return new TableImage(IMAGE_ID, NAME, version, rows.size(), columns, keys);
     }
 
     QueryImage createSubquerySpec(List<Integer> keys) {

@@ -7,7 +7,9 @@ import dev.zaffre.memory.MemoryContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a {@link SectionCache}, whose lock guards the fields that are neither private nor volatile. */
@@ -18,6 +20,9 @@ final class CachedSection {
     final SectionId id;
     /** Whether the section has left the cache and has no references. */
     volatile boolean deleted;
+
+    /** The stripes of which another worker has requested a chunk. Thread-safe. */
+    final Set<Integer> relayedStripes = ConcurrentHashMap.newKeySet();
 
     @Nullable
     View view;

@@ -30,6 +30,9 @@ public final class SectionCache implements AutoCloseable {
     /** Keeps the file of a query-scoped section for the workers that it is relayed to, which may ask a little later. */
     private static final Duration RELAY_RETENTION = Duration.ofSeconds(2);
 
+    /** A child that lags its parent by more than this makes the parent compress the chunks again. */
+    private static final long MAX_CACHED_PAYLOAD_BYTES = 64 << 20;
+
     /**
      * The bounds of a cache.
      *
@@ -61,6 +64,7 @@ public final class SectionCache implements AutoCloseable {
 
     private final Limits limits;
     private final SectionLoader loader;
+    private final PayloadCache payloads;
     private final MemoryPool sharedPool = new MemoryPool("worker.cache_limit", Long.MAX_VALUE);
 
     /** In order of last use. */
@@ -72,7 +76,8 @@ public final class SectionCache implements AutoCloseable {
 
     public SectionCache(Path directory, Limits limits, SectionDownloader downloader) {
         this.limits = limits;
-        loader = new SectionLoader(directory, downloader);
+        payloads = new PayloadCache(Math.min(MAX_CACHED_PAYLOAD_BYTES, limits.memoryBytes() / 4));
+        loader = new SectionLoader(directory, downloader, payloads);
     }
 
     /**
@@ -162,6 +167,7 @@ public final class SectionCache implements AutoCloseable {
             }
         }
         sharedPool.trim();
+        payloads.evictPayloads();
     }
 
     /** Deletes every section, each once it has no references. */
@@ -169,6 +175,11 @@ public final class SectionCache implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         List.copyOf(sections.values()).forEach(this::remove);
+        payloads.close();
+    }
+
+    PayloadCache getPayloads() {
+        return payloads;
     }
 
     SectionLoader getLoader() {

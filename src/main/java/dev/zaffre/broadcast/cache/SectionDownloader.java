@@ -12,6 +12,7 @@ import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportException;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,7 +22,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,11 +52,15 @@ public final class SectionDownloader {
         routes = new RouteClient(transport);
     }
 
-    /** Adds the missing chunks of one stripe to {@code file}, or throws WORKER_LOST. It blocks. */
+    /**
+     * Adds the missing chunks of one stripe to {@code file}, and to {@code payloads} if the stripe is relayed, or throws
+     * WORKER_LOST. It blocks.
+     */
     void downloadStripe(
-            SectionId id, SectionOrigin origin, int stripeIndex, SectionFile file, BooleanSupplier isCancelled)
+            CachedSection section, SectionOrigin origin, int stripeIndex, SectionFile file, PayloadCache payloads)
             throws InterruptedException {
-        StripeDownload download = new StripeDownload(id, origin, file, stripeIndex, isCancelled);
+        SectionId id = section.id;
+        StripeDownload download = new StripeDownload(section, origin, file, stripeIndex, payloads);
         // Sections of a single chunk use either tree.
         int treeIndex = Math.floorMod(id.contentHash() + stripeIndex, Chunks.STRIPE_COUNT);
         for (NodeAddress relay : routes.listRelays(origin, treeIndex)) {
@@ -89,21 +93,21 @@ public final class SectionDownloader {
 
     /** The progress of one stripe. The failure of a parent is an ExecutionException. */
     private final class StripeDownload {
-        private final SectionId id;
+        private final CachedSection section;
         private final SectionOrigin origin;
         private final SectionFile file;
-        private final BooleanSupplier isCancelled;
+        private final PayloadCache payloads;
         /** The requests for the chunks of the stripe from {@link #nextChunkIndex} on. */
         private final Deque<CompletableFuture<Response<ChunkHeader>>> requests = new ArrayDeque<>();
 
         private int nextChunkIndex;
 
         StripeDownload(
-                SectionId id, SectionOrigin origin, SectionFile file, int stripeIndex, BooleanSupplier isCancelled) {
-            this.id = id;
+                CachedSection section, SectionOrigin origin, SectionFile file, int stripeIndex, PayloadCache payloads) {
+            this.section = section;
             this.origin = origin;
             this.file = file;
-            this.isCancelled = isCancelled;
+            this.payloads = payloads;
             nextChunkIndex = file.findMissingChunk(stripeIndex);
         }
 
@@ -132,7 +136,7 @@ public final class SectionDownloader {
         /** Requests further chunks, and returns whether any is pending. */
         private boolean fillWindow(Connection parent) {
             int chunkIndex = nextChunkIndex + requests.size() * Chunks.STRIPE_COUNT;
-            while (requests.size() < MAX_PENDING_CHUNK_COUNT && chunkIndex < Chunks.getCount(id.size())) {
+            while (requests.size() < MAX_PENDING_CHUNK_COUNT && chunkIndex < Chunks.getCount(section.id.size())) {
                 requests.addLast(requestChunk(parent, chunkIndex));
                 chunkIndex += Chunks.STRIPE_COUNT;
             }
@@ -140,7 +144,7 @@ public final class SectionDownloader {
         }
 
         private CompletableFuture<Response<ChunkHeader>> requestChunk(Connection parent, int chunkIndex) {
-            ChunkRequest request = new ChunkRequest(id, origin, chunkIndex);
+            ChunkRequest request = new ChunkRequest(section.id, origin, chunkIndex);
             return parent.call(
                     SectionProtocol.GET_CHUNK, request, Unpooled.EMPTY_BUFFER, Priority.BULK, REQUEST_TIMEOUT);
         }
@@ -148,7 +152,7 @@ public final class SectionDownloader {
         private Response<ChunkHeader> awaitChunk(Connection parent, NodeAddress parentAddress)
                 throws ExecutionException, InterruptedException {
             int unansweredCount = 0;
-            while (!isCancelled.getAsBoolean()) {
+            while (!section.deleted) {
                 try {
                     Response<ChunkHeader> response =
                             requests.getFirst().get(PING_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
@@ -165,7 +169,7 @@ public final class SectionDownloader {
                     }
                 }
             }
-            throw new ZaffreException(ErrorCode.CANCELLED, "No query needs the " + id);
+            throw new ZaffreException(ErrorCode.CANCELLED, "No query needs the " + section.id);
         }
 
         /** Throws if the parent sends nothing at all for {@link #PING_TIMEOUT}. */
@@ -184,13 +188,20 @@ public final class SectionDownloader {
         }
 
         private boolean storeChunk(Response<ChunkHeader> response) {
+            ByteBuf chunk = ChunkCompression.decompressChunk(response.payload(), file.getChunkSize(nextChunkIndex));
             try {
-                receivedBytes.add(response.payload().readableBytes());
-                return file.storeChunk(
-                        nextChunkIndex,
-                        Payloads.asSegment(response.payload()),
-                        response.header().checksum());
+                receivedBytes.add(chunk.readableBytes());
+                long checksum = response.header().checksum();
+                if (!file.matchesChecksum(nextChunkIndex, Payloads.asSegment(chunk), checksum)) {
+                    return false;
+                }
+                if (section.id.shared() && section.relayedStripes.contains(nextChunkIndex % Chunks.STRIPE_COUNT)) {
+                    payloads.addPayload(section.id, nextChunkIndex, response.payload());
+                }
+                file.storeChunk(nextChunkIndex, Payloads.asSegment(chunk), checksum);
+                return true;
             } finally {
+                chunk.release();
                 response.payload().release();
             }
         }

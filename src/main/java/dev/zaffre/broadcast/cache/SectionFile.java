@@ -166,11 +166,8 @@ public final class SectionFile implements AutoCloseable {
         content.unload();
     }
 
-    /** Stores a chunk if it matches {@code checksum} and the file is open, and returns whether it matches. */
-    boolean storeChunk(int chunkIndex, MemorySegment chunk, long checksum) {
-        if (!matchesChecksum(chunkIndex, chunk, checksum)) {
-            return false;
-        }
+    /** Stores a chunk that matches {@code checksum}, unless the file is closed. */
+    void storeChunk(int chunkIndex, MemorySegment chunk, long checksum) {
         mappingLock.readLock().lock();
         try {
             if (arena.scope().isAlive()) {
@@ -183,7 +180,6 @@ public final class SectionFile implements AutoCloseable {
         } finally {
             mappingLock.readLock().unlock();
         }
-        return true;
     }
 
     /** Waits until the file has a chunk, and returns false if it is closed or {@code download} ends first. */
@@ -215,7 +211,7 @@ public final class SectionFile implements AutoCloseable {
         return (int) Chunks.slice(content, chunkIndex).byteSize();
     }
 
-    private boolean matchesChecksum(int chunkIndex, MemorySegment chunk, long checksum) {
+    boolean matchesChecksum(int chunkIndex, MemorySegment chunk, long checksum) {
         return chunk.byteSize() == getChunkSize(chunkIndex) && Chunks.computeChecksum(chunk) == checksum;
     }
 

@@ -20,10 +20,12 @@ final class SectionLoader {
 
     private final Path directory;
     private final SectionDownloader downloader;
+    private final PayloadCache payloads;
 
-    SectionLoader(Path directory, SectionDownloader downloader) {
+    SectionLoader(Path directory, SectionDownloader downloader, PayloadCache payloads) {
         this.directory = directory;
         this.downloader = downloader;
+        this.payloads = payloads;
     }
 
     /** Returns the complete and verified file. */
@@ -49,7 +51,9 @@ final class SectionLoader {
     SectionFile fetchChunk(CachedSection section, SectionOrigin origin, int chunkIndex) {
         try {
             SectionFile file = section.openFile(directory);
-            CompletableFuture<?> download = fillStripe(section, origin, file, chunkIndex % Chunks.STRIPE_COUNT);
+            int stripeIndex = chunkIndex % Chunks.STRIPE_COUNT;
+            section.relayedStripes.add(stripeIndex);
+            CompletableFuture<?> download = fillStripe(section, origin, file, stripeIndex);
             if (!file.awaitChunk(chunkIndex, download) && download.isCompletedExceptionally()) {
                 throw ZaffreException.from(download.exceptionNow());
             }
@@ -63,7 +67,7 @@ final class SectionLoader {
             CachedSection section, SectionOrigin origin, SectionFile file, int stripeIndex) {
         return file.fillStripe(stripeIndex, () -> {
             try {
-                downloader.downloadStripe(section.id, origin, stripeIndex, file, () -> section.deleted);
+                downloader.downloadStripe(section, origin, stripeIndex, file, payloads);
             } catch (InterruptedException e) {
                 throw new CompletionException(e);
             }

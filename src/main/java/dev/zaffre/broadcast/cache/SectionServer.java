@@ -49,21 +49,38 @@ public final class SectionServer {
             if (file == null || !file.hasChunk(request.chunkIndex())) {
                 throw createMissingException(request.section());
             }
-            return copyChunk(file, request);
+            ByteBuf payload =
+                    request.section().shared() ? findOrCompressChunk(file, request) : copyChunk(file, request);
+            sentBytes.add(file.getChunkSize(request.chunkIndex()));
+            return new Response<>(new ChunkHeader(file.getChecksum(request.chunkIndex())), payload);
         } finally {
             cache.releaseSection(section);
         }
     }
 
-    private Response<ChunkHeader> copyChunk(SectionFile file, ChunkRequest request) {
+    /** Only shared sections are compressed, because a query would wait for the compression of its own each time. */
+    private ByteBuf findOrCompressChunk(SectionFile file, ChunkRequest request) {
+        ByteBuf payload = cache.getPayloads().findPayload(request.section(), request.chunkIndex());
+        if (payload == null) {
+            ByteBuf chunk = copyChunk(file, request);
+            try {
+                payload = ChunkCompression.compressChunk(chunk);
+            } finally {
+                chunk.release();
+            }
+            cache.getPayloads().addPayload(request.section(), request.chunkIndex(), payload);
+        }
+        return payload;
+    }
+
+    private ByteBuf copyChunk(SectionFile file, ChunkRequest request) {
         int chunkSize = file.getChunkSize(request.chunkIndex());
         ByteBuf payload = Payloads.allocate(chunkSize).writerIndex(chunkSize);
         if (!file.copyChunk(request.chunkIndex(), Payloads.asSegment(payload))) {
             payload.release();
             throw createMissingException(request.section());
         }
-        sentBytes.add(chunkSize);
-        return new Response<>(new ChunkHeader(file.getChecksum(request.chunkIndex())), payload);
+        return payload;
     }
 
     private ZaffreException createMissingException(SectionId id) {

@@ -23,7 +23,7 @@ public final class ColumnSection {
         DICTIONARY,
         /** A {@link StringArray}. */
         STRINGS,
-        /** A {@link SymbolTable} and a {@link StringArray} of compressed strings. */
+        /** {@link CompressedStrings}. */
         COMPRESSED_STRINGS
     }
 
@@ -60,7 +60,7 @@ public final class ColumnSection {
                 yield (rows, count, target, _) -> codes.gather(rows, count, target);
             }
             case STRINGS -> StringArray.read(cursor, rowCount)::gatherCompactly;
-            case COMPRESSED_STRINGS -> openCompressedStrings(cursor, rowCount);
+            case COMPRESSED_STRINGS -> new CompressedStrings(cursor, rowCount)::gather;
         };
     }
 
@@ -98,15 +98,6 @@ public final class ColumnSection {
         return (rows, count, target, _) -> {
             lowWords.gatherIntoPairs(rows, count, target, 0);
             highWords.gatherIntoPairs(rows, count, target, 1);
-        };
-    }
-
-    private static ValueReader openCompressedStrings(SectionCursor cursor, int rowCount) {
-        SymbolTable symbols = new SymbolTable(cursor);
-        StringArray strings = StringArray.read(cursor, rowCount);
-        return (rows, count, target, scratch) -> {
-            strings.gather(rows, count, target);
-            symbols.decodeStrings(target, count, scratch);
         };
     }
 

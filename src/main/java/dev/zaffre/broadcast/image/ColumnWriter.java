@@ -21,7 +21,9 @@ public final class ColumnWriter implements SectionWriter {
     @Override
     public long getMaxSize() {
         long rawSize = table.getRawSize(columnIndex);
-        long valuesSize = layout == Layout.STRING ? StringColumnWriter.getMaxSize(rawSize) : rawSize;
+        long valuesSize = layout == Layout.STRING
+                ? StringColumnWriter.getMaxSize(rawSize, table.countCompressedSources(columnIndex))
+                : rawSize;
         return valuesSize + Bitmaps.getSize(table.getRowCount()) + SectionCursor.MAX_OVERHEAD;
     }
 

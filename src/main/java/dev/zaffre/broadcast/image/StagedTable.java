@@ -8,11 +8,16 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input of a build. It takes batches in any interleaving of their sources and replays them in source order, so that
@@ -36,6 +41,9 @@ public final class StagedTable implements AutoCloseable {
         long rawSize;
         boolean mayHaveNulls;
 
+        /** The offset in {@code file} of the {@link SymbolTable} of each source whose strings are compressed. */
+        final Map<Integer, Long> symbolOffsetsBySource = new HashMap<>();
+
         StagedColumn(Type type, StagingFile file) {
             this.type = type;
             this.file = file;
@@ -46,6 +54,7 @@ public final class StagedTable implements AutoCloseable {
     private final BatchEncoder encoder;
     private final List<StagedColumn> columns = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
+    private final BitSet begunSources = new BitSet();
     private int rowCount;
     private int maxBatchSize;
 
@@ -59,7 +68,7 @@ public final class StagedTable implements AutoCloseable {
         return rowCount;
     }
 
-    /** Returns the bytes of the values without any encoding, where a string takes 4 more than its length. */
+    /** Returns the bytes of the values as they were appended, where a string takes 4 more than its length. */
     public long getRawSize() {
         return columns.stream().mapToLong(column -> column.rawSize).sum();
     }
@@ -88,6 +97,29 @@ public final class StagedTable implements AutoCloseable {
         blocks.add(new Block(batch.sourceId(), count, offsets));
         rowCount = Math.addExact(rowCount, count);
         maxBatchSize = Math.max(maxBatchSize, count);
+    }
+
+    /** Appends the output of {@link dev.zaffre.plan.PlanNode.CompressStrings}. */
+    public void appendCompressed(Batch batch) {
+        if (begunSources.get(batch.sourceId())) {
+            append(batch);
+            return;
+        }
+        begunSources.set(batch.sourceId());
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            Vector header = batch.getColumn(columnIndex);
+            if (header.getLayout() == Layout.STRING && header.getStringLength(0) == SymbolTable.SIZE) {
+                StagedColumn column = columns.get(columnIndex);
+                column.symbolOffsetsBySource.put(batch.sourceId(), column.file.getSize());
+                column.file.append(SymbolTable.SIZE, target -> {
+                    NativeMemory.copy(header.getStringAddress(0), target.address(), SymbolTable.SIZE);
+                    return SymbolTable.SIZE;
+                });
+            }
+        }
+        if (batch.rowCount() > 1) {
+            append(batch.slice(1, batch.rowCount() - 1));
+        }
     }
 
     /** Moves the buffered rows to disk. It blocks. */
@@ -124,6 +156,18 @@ public final class StagedTable implements AutoCloseable {
         return columns.get(columnIndex).mayHaveNulls;
     }
 
+    int countCompressedSources(int columnIndex) {
+        return columns.get(columnIndex).symbolOffsetsBySource.size();
+    }
+
+    /** Returns the {@link SymbolTable} of a source's strings; absent if they are not compressed. */
+    @Nullable
+    Buffer findSymbols(int columnIndex, int sourceId) {
+        StagedColumn column = columns.get(columnIndex);
+        Long offset = column.symbolOffsetsBySource.get(sourceId);
+        return offset == null ? null : column.frames.slice(offset, SymbolTable.SIZE);
+    }
+
     int getMaxBatchSize() {
         return maxBatchSize;
     }
@@ -147,7 +191,7 @@ public final class StagedTable implements AutoCloseable {
                 for (int columnIndex : columnIndexes) {
                     vectors.add(readColumn(block, columnIndex, decoders.get(vectors.size())));
                 }
-                if (!visitor.visitBatch(new Batch(block.rowCount(), vectors), firstRow)) {
+                if (!visitor.visitBatch(new Batch(block.rowCount(), vectors, block.sourceId()), firstRow)) {
                     return false;
                 }
                 firstRow += block.rowCount();

@@ -66,11 +66,11 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
         }
     }
 
-    /** Appends strings in order, compressed if it has an encoder. */
+    /** Appends strings in order. */
     static final class Writer {
         private final SectionCursor cursor;
         private final int minLength;
-        private final @Nullable SymbolEncoder encoder;
+
         private final PackedArray excessOffsets;
         private final Buffer byteCountField;
         private final Buffer bytes;
@@ -78,15 +78,10 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
         private long byteCount;
 
         /** {@code minLength} and {@code maxByteCount} are bounds on the stored, possibly compressed, strings. */
-        Writer(
-                SectionCursor cursor,
-                int totalCount,
-                int minLength,
-                long maxByteCount,
-                @Nullable SymbolEncoder encoder) {
+        Writer(SectionCursor cursor, int totalCount, int minLength, long maxByteCount) {
             this.cursor = cursor;
             this.minLength = minLength;
-            this.encoder = encoder;
+
             cursor.writeLong(minLength);
             excessOffsets = PackedArray.create(
                     cursor, Math.max(1, totalCount) + 1, 0, maxByteCount - (long) totalCount * minLength);
@@ -94,7 +89,8 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
             bytes = cursor.peekRemaining().slice(0, maxByteCount);
         }
 
-        void append(Vector strings, int rowCount) {
+        /** Compresses the strings if {@code encoder} is present. */
+        void append(Vector strings, int rowCount, @Nullable SymbolEncoder encoder) {
             for (int row = 0; row < rowCount; row++) {
                 long sourceAddress = strings.getStringAddress(row);
                 int length = strings.getStringLength(row);

@@ -18,15 +18,11 @@ final class StringColumnWriter {
 
     private static final int MIN_ROWS_PER_CODE = 4;
     private static final long MAX_DICTIONARY_BYTES = 2 << 20;
-    /** Shorter strings are read in place: they are what queries filter and group by, and they gain few cache lines. */
-    private static final int MIN_COMPRESSED_AVERAGE_LENGTH = 48;
 
     private static final long MIN_COMPRESSED_COLUMN_SIZE = 1 << 20;
-    private static final double MAX_COMPRESSION_RATIO = 0.8;
-    private static final int SAMPLE_ROW_COUNT = 512;
-    private static final int MAX_SAMPLE_LENGTH = 256;
 
     private final StagedTable table;
+    private final int columnIndex;
     private final List<Integer> columnIndexes;
     private final SectionCursor cursor;
     private final int rowCount;
@@ -36,26 +32,38 @@ final class StringColumnWriter {
 
     StringColumnWriter(StagedTable table, int columnIndex, SectionCursor cursor) {
         this.table = table;
+        this.columnIndex = columnIndex;
         this.cursor = cursor;
         columnIndexes = List.of(columnIndex);
         rowCount = table.getRowCount();
     }
 
     /** Bounds every encoding, because the raw size of a string is 4 bytes more than its length. */
-    static long getMaxSize(long rawSize) {
-        return SymbolEncoder.MAX_EXPANSION * rawSize + (rawSize < MIN_COMPRESSED_COLUMN_SIZE ? 0 : 16 * 256);
+    static long getMaxSize(long rawSize, int compressedSourceCount) {
+        long maxRangeCount =
+                compressedSourceCount > 0 || rawSize >= MIN_COMPRESSED_COLUMN_SIZE ? 2L * compressedSourceCount + 1 : 0;
+        return SymbolEncoder.MAX_EXPANSION * rawSize + CompressedStrings.RANGE_SIZE * maxRangeCount;
     }
 
     void write() {
         try (MemoryContext memory = table.createScratchMemory()) {
-            if (!tryWriteDictionary(memory)) {
-                ByteArena sampleBytes = new ByteArena(memory);
-                table.visitBatches(columnIndexes, (batch, firstRow) -> {
-                    analyzeStrings(batch.getColumn(0), batch.rowCount());
+            boolean hasCompressedRows = table.countCompressedSources(columnIndex) > 0;
+            if (!hasCompressedRows && tryWriteDictionary(memory)) {
+                return;
+            }
+            ByteArena sampleBytes = new ByteArena(memory);
+            table.visitBatches(columnIndexes, (batch, firstRow) -> {
+                analyzeStrings(batch.getColumn(0), batch.rowCount());
+                if (table.findSymbols(columnIndex, batch.sourceId()) == null) {
                     sampleStrings(batch.getColumn(0), batch.rowCount(), firstRow, sampleBytes);
-                    return true;
-                });
-                writeStrings(createEncoder(memory));
+                }
+                return true;
+            });
+            SymbolEncoder encoder = hasCompressedRows ? SymbolEncoder.train(sample) : createEncoder(memory);
+            if (encoder == null) {
+                writeStrings();
+            } else {
+                writeCompressedStrings(encoder, memory.allocate(SymbolTable.SIZE));
             }
         }
     }
@@ -97,11 +105,11 @@ final class StringColumnWriter {
     }
 
     private void writeDictionaryStrings(Dictionary dictionary) {
-        Vector strings = dictionary.asVector(table.getType(columnIndexes.getFirst()));
+        Vector strings = dictionary.asVector(table.getType(columnIndex));
         analyzeStrings(strings, dictionary.getSize());
         cursor.writeLong(dictionary.getSize());
-        StringArray.Writer writer = new StringArray.Writer(cursor, dictionary.getSize(), 0, byteCount, null);
-        writer.append(strings, dictionary.getSize());
+        StringArray.Writer writer = new StringArray.Writer(cursor, dictionary.getSize(), 0, byteCount);
+        writer.append(strings, dictionary.getSize(), null);
         writer.finish();
     }
 
@@ -114,9 +122,9 @@ final class StringColumnWriter {
     }
 
     private void sampleStrings(Vector column, int count, int firstRow, ByteArena sampleBytes) {
-        int stride = rowCount / SAMPLE_ROW_COUNT + 1;
+        int stride = rowCount / SymbolEncoder.SAMPLE_ROW_COUNT + 1;
         for (int row = Math.floorMod(-firstRow, stride); row < count; row += stride) {
-            int length = Math.min(MAX_SAMPLE_LENGTH, column.getStringLength(row));
+            int length = Math.min(SymbolEncoder.MAX_SAMPLE_LENGTH, column.getStringLength(row));
             long address = sampleBytes.allocate(length);
             Strings.copy(column.getStringAddress(row), address, length);
             sample.add(new Buffer(address, length));
@@ -125,35 +133,38 @@ final class StringColumnWriter {
 
     /** Returns an encoder if compression is worthwhile. */
     private @Nullable SymbolEncoder createEncoder(MemoryContext memory) {
-        if (byteCount < Math.max(MIN_COMPRESSED_COLUMN_SIZE, (long) MIN_COMPRESSED_AVERAGE_LENGTH * rowCount)) {
-            return null;
-        }
-        SymbolEncoder encoder = SymbolEncoder.train(sample);
-        long scratchAddress = memory.allocate((long) SymbolEncoder.MAX_EXPANSION * MAX_SAMPLE_LENGTH)
-                .address();
-        long sampleSize = 0;
-        long compressedSize = 0;
-        for (Buffer string : sample) {
-            sampleSize += string.size();
-            compressedSize += encoder.encode(string.address(), (int) string.size(), scratchAddress);
-        }
-        return compressedSize < MAX_COMPRESSION_RATIO * sampleSize ? encoder : null;
+        return byteCount >= MIN_COMPRESSED_COLUMN_SIZE && SymbolEncoder.areLong(byteCount, rowCount)
+                ? SymbolEncoder.tryTrain(sample, memory)
+                : null;
     }
 
-    private void writeStrings(@Nullable SymbolEncoder encoder) {
-        StringArray.Writer writer;
-        if (encoder == null) {
-            cursor.writeEnum(Encoding.STRINGS);
-            writer = new StringArray.Writer(cursor, rowCount, (int) lengthRange.getMinimum(), byteCount, null);
-        } else {
-            cursor.writeEnum(Encoding.COMPRESSED_STRINGS);
-            SymbolTable.write(encoder.getSymbols(), cursor);
-            writer = new StringArray.Writer(cursor, rowCount, 0, SymbolEncoder.MAX_EXPANSION * byteCount, encoder);
-        }
+    private void writeStrings() {
+        cursor.writeEnum(Encoding.STRINGS);
+        StringArray.Writer writer = new StringArray.Writer(cursor, rowCount, (int) lengthRange.getMinimum(), byteCount);
         table.visitBatches(columnIndexes, (batch, _) -> {
-            writer.append(batch.getColumn(0), batch.rowCount());
+            writer.append(batch.getColumn(0), batch.rowCount(), null);
             return true;
         });
         writer.finish();
+    }
+
+    /** Copies the rows that their scan has compressed, and compresses the others with {@code encoder}. */
+    private void writeCompressedStrings(SymbolEncoder encoder, Buffer encoderSymbols) {
+        cursor.writeEnum(Encoding.COMPRESSED_STRINGS);
+        SymbolTable.write(encoder.getSymbols(), encoderSymbols);
+        StringArray.Writer writer =
+                new StringArray.Writer(cursor, rowCount, 0, SymbolEncoder.MAX_EXPANSION * byteCount);
+        List<CompressedStrings.RowRange> ranges = new ArrayList<>();
+        table.visitBatches(columnIndexes, (batch, firstRow) -> {
+            Buffer scanSymbols = table.findSymbols(columnIndex, batch.sourceId());
+            Buffer symbols = scanSymbols == null ? encoderSymbols : scanSymbols;
+            if (ranges.isEmpty() || !ranges.getLast().symbols().equals(symbols)) {
+                ranges.add(new CompressedStrings.RowRange(firstRow, symbols));
+            }
+            writer.append(batch.getColumn(0), batch.rowCount(), scanSymbols == null ? encoder : null);
+            return true;
+        });
+        writer.finish();
+        CompressedStrings.writeRanges(ranges, cursor);
     }
 }

@@ -2,6 +2,7 @@ package dev.zaffre.broadcast.image;
 
 import dev.zaffre.broadcast.image.SymbolTable.Symbol;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,12 +10,20 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the symbols of a {@link SymbolTable} from a sample, and compresses strings by greedy longest match. */
 final class SymbolEncoder {
     /** An escaped byte takes two. */
     static final int MAX_EXPANSION = 2;
 
+    static final int SAMPLE_ROW_COUNT = 512;
+    static final int MAX_SAMPLE_LENGTH = 256;
+
+    /** Shorter strings are read in place: they are what queries filter and group by, and they gain few cache lines. */
+    private static final int MIN_AVERAGE_LENGTH = 48;
+
+    private static final double MAX_COMPRESSION_RATIO = 0.8;
     private static final int TRAINING_ROUND_COUNT = 6;
     private static final int SLOT_BITS = 12;
     /** A match holds a length above a code. */
@@ -39,6 +48,25 @@ final class SymbolEncoder {
                 pairMatches[pair] = (short) byteMatches[pair & 0xFF];
             }
         }
+    }
+
+    /** Returns whether {@code rowCount} strings of {@code byteCount} bytes in all are long enough to be compressed. */
+    static boolean areLong(long byteCount, int rowCount) {
+        return byteCount >= (long) MIN_AVERAGE_LENGTH * rowCount;
+    }
+
+    /** Returns an encoder if it shrinks {@code sample}, whose strings have up to {@link #MAX_SAMPLE_LENGTH} bytes. */
+    static @Nullable SymbolEncoder tryTrain(List<Buffer> sample, MemoryContext memory) {
+        SymbolEncoder encoder = train(sample);
+        Buffer scratch = memory.allocate((long) MAX_EXPANSION * MAX_SAMPLE_LENGTH);
+        long sampleSize = 0;
+        long compressedSize = 0;
+        for (Buffer string : sample) {
+            sampleSize += string.size();
+            compressedSize += encoder.encode(string.address(), (int) string.size(), scratch.address());
+        }
+        memory.free(scratch);
+        return compressedSize < MAX_COMPRESSION_RATIO * sampleSize ? encoder : null;
     }
 
     /**

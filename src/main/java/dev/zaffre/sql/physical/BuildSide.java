@@ -124,6 +124,7 @@ record BuildSide(
                         id,
                         table.table().name(),
                         table.table().version(),
+                        table.table().rowCount(),
                         layout.stream().map(table::describeColumn).toList(),
                         keyPositions));
         return new BuildSide(

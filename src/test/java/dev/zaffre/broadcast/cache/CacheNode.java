@@ -19,7 +19,7 @@ public final class CacheNode implements AutoCloseable {
     private final SectionCache cache;
 
     public CacheNode(Path directory) {
-        SectionCache.Limits limits = new SectionCache.Limits(0, 0, Duration.ZERO, Duration.ZERO);
+        SectionCache.Limits limits = new SectionCache.Limits(1 << 30, 0, Duration.ZERO, Duration.ZERO);
         cache = new SectionCache(directory, limits, new SectionDownloader(transport, receivedBytes));
         new SectionServer(transport, cache, sentBytes).registerHandlers();
         new RouteServer(List::of, 1).registerHandlers(transport);

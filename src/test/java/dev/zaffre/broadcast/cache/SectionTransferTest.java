@@ -14,11 +14,14 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.testing.MappedFiles;
 import dev.zaffre.transport.Payloads;
+import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +32,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +106,27 @@ class SectionTransferTest {
         }
         assertThat(child.receivedBytes.sum()).isEqualTo(SIZE);
         assertThat(source.sentBytes.sum()).isZero();
+    }
+
+    @Test
+    void compressibleChunksTravelCompressed() throws IOException {
+        replaceSectionByCompressibleOne();
+        relay.close();
+        CacheNode child = startNode();
+
+        verifyDownload();
+
+        assertThat(fetchFirstPayload(source)).hasSizeLessThan(Chunks.CHUNK_SIZE / 2);
+        assertThat(child.receivedBytes.sum()).isEqualTo(SIZE);
+        assertThat(child.sentBytes.sum()).isEqualTo(SIZE);
+    }
+
+    @Test
+    void relayForwardsThePayloadThatItReceived() throws IOException {
+        replaceSectionByCompressibleOne();
+        serveChunks(index -> CompletableFuture.completedFuture(copyChunk(index)));
+
+        assertThat(fetchFirstPayload(startNode())).hasSize(Chunks.CHUNK_SIZE);
     }
 
     @Test
@@ -218,6 +243,33 @@ class SectionTransferTest {
             verifyContent(reference);
         }
         references.forEach(SectionCache.Reference::close);
+    }
+
+    private void replaceSectionByCompressibleOne() throws IOException {
+        file = SectionFile.write(directory, SIZE, buffer -> {
+            LongStream.range(0, SIZE / 8).forEach(index -> buffer.setLong(index, index));
+            return SIZE;
+        });
+        id = source.addSection(file);
+    }
+
+    private byte[] fetchFirstPayload(CacheNode node) {
+        SectionOrigin origin = new SectionOrigin(source.transport.getAddress(), coordinator.getAddress());
+        ByteBuf payload = coordinator
+                .connect(node.transport.getAddress())
+                .call(
+                        SectionProtocol.GET_CHUNK,
+                        new SectionProtocol.ChunkRequest(id, origin, 0),
+                        Unpooled.EMPTY_BUFFER,
+                        Priority.BULK,
+                        Duration.ofSeconds(30))
+                .join()
+                .payload();
+        try {
+            return Payloads.asSegment(payload).toArray(ValueLayout.JAVA_BYTE);
+        } finally {
+            payload.release();
+        }
     }
 
     private CacheNode startNode() {
