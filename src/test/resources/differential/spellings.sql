@@ -11,3 +11,12 @@ SELECT id, k ^ 2, 2 * -k ^ 2, label ~~ 'a%', label ~ '^a.*$', k = ANY (ARRAY[1, 
 SELECT id FROM orders WHERE (k > 3) IS TRUE AND flag IS NOT FALSE AND id IN (VALUES (1), (2), (40));
 SELECT p.label, count(*) FROM profiles p RIGHT JOIN orders o ON p.id = o.k GROUP BY 1;
 SELECT p.id, count(o.id) FROM profiles p LEFT JOIN orders o ON p.id = o.k WHERE p.id IN (1, 2, 3) GROUP BY 1;
+-- A comma binds less tightly than JOIN.
+SELECT count(*), count(a.id) FROM regions a, regions b RIGHT JOIN items i ON b.id = i.id;
+SELECT count(*), count(a.id) FROM regions a, regions b JOIN regions c ON c.id = b.k FULL JOIN items i ON b.id = i.id;
+SELECT count(*) FROM regions a, (SELECT id FROM regions) b NATURAL JOIN (SELECT id, k FROM items) i;
+SELECT * FROM (VALUES (1), (2)) v(x), (SELECT id, k FROM regions) r JOIN (SELECT id FROM items) i USING (id);
+-- Repeated grouping sets.
+SELECT k, flag, grouping(flag), count(*) FROM orders GROUP BY k, ROLLUP (k, flag);
+SELECT k, flag, count(*) FROM orders GROUP BY CUBE ((k, flag), k);
+SELECT grouping(k, flag), count(*) FROM orders WHERE FALSE GROUP BY GROUPING SETS (ROLLUP (k), ROLLUP (flag));

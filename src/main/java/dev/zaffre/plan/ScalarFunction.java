@@ -64,6 +64,8 @@ public enum ScalarFunction {
     ASIN,
     ACOS,
     ATAN,
+    /** (base, number). */
+    LOGARITHM,
     ATAN2,
 
     /** (string, pattern, escape literal); an empty escape means none. */

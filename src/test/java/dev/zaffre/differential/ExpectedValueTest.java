@@ -63,6 +63,12 @@ class ExpectedValueTest {
                 "WITH t AS (SELECT n % 100 AS k, sum(root) AS total FROM numbers GROUP BY 1)"
                         + " SELECT count(*) = 100 FROM t a JOIN t b USING (k, total)",
                 "WITH t AS (SELECT sum(root) AS total FROM numbers WHERE n < 0) SELECT a.total IS NULL FROM t a, t b",
+                "SELECT count(*) = 100 FROM (SELECT sum(root) AS total FROM numbers GROUP BY n % 100) t"
+                        + " WHERE (SELECT count(*) FROM numbers WHERE n < 3 AND n < t.total) = 3",
+                "SELECT count((SELECT n % 7 FROM numbers b WHERE b.n % 101 = a.n GROUP BY 1 ORDER BY sum(root) LIMIT 1)) = 101"
+                        + " FROM numbers a WHERE n < 101",
+                "SELECT (SELECT sum(a.n) FILTER (WHERE b.n < 2) FROM numbers b) = 10 FROM numbers a WHERE n = 5",
+                "(SELECT n = 2 FROM numbers ORDER BY n LIMIT 3) ORDER BY 1 DESC LIMIT 1",
                 "WITH t AS (SELECT n FROM numbers LIMIT 9) SELECT count(*) = 9 FROM t a JOIN t b USING (n)",
                 "SELECT bool_and(CASE WHEN n < 0 THEN (SELECT n FROM numbers) ELSE 1 END = 1) FROM numbers",
                 "SELECT sum(CASE WHEN n = 0 THEN (SELECT b.n + 7 FROM numbers b WHERE b.n <= a.n) END) = 7"
@@ -70,7 +76,7 @@ class ExpectedValueTest {
                 "SELECT bool_and(CASE WHEN n < 0 THEN (SELECT sum(1 / n) FROM numbers) ELSE 1 END = 1) FROM numbers",
                 "SELECT count(CASE WHEN n < 0 THEN (SELECT 1 / min(n) FROM numbers) END) = 0 FROM numbers",
                 "SELECT count(CASE WHEN n < 5 THEN (SELECT sum(1 / (n + 1)) FROM numbers) END) = 5 FROM numbers",
-                "SELECT sum(CASE WHEN n > 0 THEN (SELECT sum(6 / a.n) FROM numbers b WHERE b.n = a.n) END) = 14"
+                "SELECT sum(CASE WHEN n > 0 THEN (SELECT sum(6 / a.n + 0 * b.n) FROM numbers b WHERE b.n = a.n) END) = 14"
                         + " FROM numbers a",
                 "SELECT sum(CASE WHEN n = 0 THEN 0 ELSE (SELECT max(6 / b.n) FROM numbers b WHERE b.n = a.n) END) = 14"
                         + " FROM numbers a",

@@ -49,6 +49,13 @@ class DialectTest {
             5 - CASE WHEN TRUE THEN 2 END ^ (1 + 2) ^ 2 @ DOUBLE        @ -59.0
             'a' || 'B' ~* '^ab$' AND 'a' !~ 'A' AND 'ab' !~~* 'B%' @ BOOLEAN @ true
             2 = ANY (ARRAY[1, 2]) AND 2 <> ALL (ARRAY[3]) @ BOOLEAN     @ true
+            NULL ISNULL AND TRUE NOTNULL               @ BOOLEAN        @ true
+            '2024-01-01 23:59:59.5'::timestamp(0)      @ TIMESTAMP      @ 2024-01-02T00:00
+            '1969-01-01 00:00:01.2344'::timestamp(3)   @ TIMESTAMP      @ 1969-01-01T00:00:01.234
+            DATE '2024-01-01' + INTERVAL '1.1 years'   @ TIMESTAMP      @ 2025-02-01T00:00
+            log2(536870912)                            @ DOUBLE         @ 29.0
+            log(10, 1000)                              @ DOUBLE         @ 3.0
+            log(4, 2)                                  @ DOUBLE         @ 0.5
             1 NOT IN (2, NULL)                         @ BOOLEAN        @
             CASE WHEN FALSE THEN 1 / 0 ELSE 5 END      @ INTEGER        @ 5
             """)

@@ -51,6 +51,8 @@ class RefusalTest {
             SELECT rank() OVER (ORDER BY amount) FROM sales      | Window functions
             WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r       | WITH RECURSIVE
             SELECT region, string_agg(store_name, ',') FROM store GROUP BY 1 | string_agg
+            SELECT (SELECT max(amount) FROM store) FROM sales    | only columns of an enclosing query
+            SELECT 'xa' ILIKE 'xa' ESCAPE 'X'                    | the letter 'X' as its ESCAPE
             SELECT 1 INTERSECT ALL SELECT 1                      | INTERSECT ALL
             SELECT INTERVAL '1 day'                              | An interval is supported only
             SELECT * FROM events                                 | Column 'tags' of table 'Events'

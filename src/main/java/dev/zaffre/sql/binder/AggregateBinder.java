@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.logical.LogicalAggregate;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.util.ImmutableBitSet;
 
 /** Expresses the aggregate functions, FILTER and grouping sets of one aggregation with the engine's primitives. */
@@ -74,11 +75,12 @@ final class AggregateBinder {
         Relation rows = Relations.extend(input.relation(), arguments);
         List<ColumnReference> groupKeys = keys.stream().distinct().toList();
         if (hasGroupingSets()) {
-            List<ColumnReference> nullableKeys =
-                    keys.stream().map(columns::create).toList();
-            groupKeys = concatenate(nullableKeys, List.of(groupingSetIndex));
+            keys = node.getGroupSet().asList().stream()
+                    .map(index -> isTag(index) ? groupingSetIndex : columns.create(getField(index)))
+                    .toList();
+            groupKeys = concatenate(
+                    keys.stream().filter(key -> !key.equals(groupingSetIndex)).toList(), List.of(groupingSetIndex));
             rows = expandGroupingSets(rows, groupKeys);
-            keys = nullableKeys;
         }
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> values = results.stream()
@@ -86,6 +88,11 @@ final class AggregateBinder {
                 .toList();
         return new BoundRelation(
                 Relations.extend(accumulators.aggregate(rows, groupKeys), assignments), concatenate(keys, values));
+    }
+
+    private boolean isTag(int fieldIndex) {
+        return node.getInput() instanceof LogicalProject project
+                && ExpressionBinder.hasName(project.getProjects().get(fieldIndex), Operation.GROUPING_SET_TAG);
     }
 
     private boolean hasGroupingSets() {
@@ -153,17 +160,12 @@ final class AggregateBinder {
         Expression sum() {
             Type type = value.type();
             if (Types.isApproximate(type)) {
-                return context.isRepeated(node) ? sumRepeatably() : accumulate(SUM, Type.DOUBLE);
+                return context.isRepeated(node)
+                        ? Repeatability.computePreciseSum(count(), sumPowers())
+                        : accumulate(SUM, Type.DOUBLE);
             }
             boolean isNarrow = type.isInteger() && !type.equals(Type.BIGINT);
             return accumulate(SUM, isNarrow ? Type.BIGINT : Type.decimal(Type.MAX_PRECISION, type.scale()));
-        }
-
-        /** Returns a sum whose rounding does not depend on the order of the rows. */
-        Expression sumRepeatably() {
-            return choose(
-                    test(ScalarFunction.GREATER_THAN, count(), toLiteral(0)),
-                    call(ScalarFunction.PRECISE_SUM, Type.DOUBLE, sumPowers()));
         }
 
         ColumnReference sumPowers() {
@@ -256,15 +258,18 @@ final class AggregateBinder {
         List<ColumnReference> values = accumulators.listArguments();
         List<List<Expression>> projectionLists = new ArrayList<>();
         List<List<Literal>> seedRows = new ArrayList<>();
+        List<Integer> keyIndexes = node.getGroupSet().asList().stream()
+                .filter(index -> !isTag(index))
+                .toList();
         for (ImmutableBitSet groupingSet : node.getGroupSets()) {
             List<Expression> keys = new ArrayList<>();
-            for (int fieldIndex : node.getGroupSet()) {
+            for (int fieldIndex : keyIndexes) {
                 ColumnReference key = getField(fieldIndex);
                 keys.add(groupingSet.get(fieldIndex) ? key : new Literal(key.type(), null));
             }
             keys.add(toLiteral(projectionLists.size()));
             projectionLists.add(concatenate(keys, values));
-            if (groupingSet.isEmpty()) {
+            if (keyIndexes.stream().noneMatch(groupingSet::get)) {
                 seedRows.add(projectionLists.getLast().stream()
                         .map(value -> value instanceof Literal literal ? literal : new Literal(value.type(), null))
                         .toList());

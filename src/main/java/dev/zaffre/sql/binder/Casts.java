@@ -19,6 +19,8 @@ final class Casts {
     /** The scale of a NUMERIC without parameters whose operand is not exact. */
     private static final int DEFAULT_SCALE = 12;
 
+    private static final int TIMESTAMP_SCALE = 6;
+
     private Casts() {}
 
     static Expression bind(Expression value, TypeName target) {
@@ -26,18 +28,36 @@ final class Casts {
         if (!Coercions.isUntyped(value) && !isCastable(value.type(), type)) {
             throw createInvalidError("Cannot cast " + value.type() + " to " + type);
         }
-        if (value instanceof Literal literal && Coercions.isUntyped(literal) && Types.isTemporal(type)) {
-            return Coercions.parseLiteral(literal, type);
+        Expression result = value instanceof Literal literal && Coercions.isUntyped(literal) && Types.isTemporal(type)
+                ? Coercions.parseLiteral(literal, type)
+                : cast(value, type);
+        if (target.parameters().isEmpty()) {
+            return result;
         }
-        Expression result = cast(value, type);
-        if (type.equals(Type.VARCHAR) && !target.parameters().isEmpty()) {
-            return call(
-                    ScalarFunction.LEFT,
-                    type,
-                    result,
-                    toLiteral(target.parameters().getFirst()));
+        return switch (type.kind()) {
+            case VARCHAR ->
+                call(
+                        ScalarFunction.LEFT,
+                        type,
+                        result,
+                        toLiteral(target.parameters().getFirst()));
+            case TIMESTAMP -> roundSeconds(result, target.parameters().getFirst());
+            default -> result;
+        };
+    }
+
+    private static Expression roundSeconds(Expression timestamp, int digitCount) {
+        if (digitCount >= TIMESTAMP_SCALE) {
+            return timestamp;
         }
-        return result;
+        Expression microseconds = call(ScalarFunction.EXTRACT, Type.BIGINT, toLiteral("microsecond"), timestamp);
+        Expression rounded =
+                Arithmetic.bindRounding(ScalarFunction.ROUND, microseconds, toLiteral(digitCount - TIMESTAMP_SCALE));
+        return call(
+                ScalarFunction.ADD_MICROSECONDS,
+                Type.TIMESTAMP,
+                timestamp,
+                Arithmetic.bind(ScalarFunction.SUBTRACT, rounded, microseconds));
     }
 
     private static Type resolveType(TypeName target, Expression value) {

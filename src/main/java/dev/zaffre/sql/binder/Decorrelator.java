@@ -17,7 +17,6 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
-import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -97,7 +96,7 @@ final class Decorrelator {
     DomainJoin bindToDomain(Relation query) {
         Relations.checkSize(outer);
         Relations.checkSize(query);
-        outer = makeRepeatable(outer);
+        outer = Repeatability.makeRepeatable(outer, columns);
         BitSet readIds = Relations.intersect(findFreeIds(query), outerIds);
         return DomainJoin.create(columns, findSource(outer, readIds), columns.list(readIds), query);
     }
@@ -111,14 +110,6 @@ final class Decorrelator {
         }
         Relation input = Relations.listInputs(relation).getFirst();
         return Relations.subtract(ids, Relations.findOutputs(input)).isEmpty() ? findSource(input, ids) : relation;
-    }
-
-    /** Removes the choices that could make two evaluations of {@code relation} differ. */
-    private Relation makeRepeatable(Relation relation) {
-        Relation copy = Relations.mapInputs(relation, this::makeRepeatable);
-        return copy instanceof Sort sort
-                ? Relations.breakTies(sort, columns.list(Relations.findOutputs(sort)), columns)
-                : copy;
     }
 
     private Separated pullUp(Relation relation) {

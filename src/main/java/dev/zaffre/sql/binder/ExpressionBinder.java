@@ -80,8 +80,8 @@ final class ExpressionBinder {
         return switch (node) {
             case RexInputRef field -> context.requireSupported(fields.get(field.getIndex()));
             case RexDynamicParam parameter -> requireNonNull(context.parameters.get(parameter.getIndex()));
-            // Calcite adds TRUE for a cross join, and NULL for repeated grouping sets.
-            case RexLiteral literal -> literal.isNull() ? new Literal(Type.VARCHAR, null) : TRUE;
+            // Calcite adds TRUE for a cross join.
+            case RexLiteral _ -> TRUE;
             case RexCall call -> Scalars.checkSize(bindCall(call));
             default -> throw createUnsupportedError("LATERAL references and nested fields are not supported");
         };
@@ -145,6 +145,7 @@ final class ExpressionBinder {
         return () -> switch (name) {
             case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
             case Operation.OUTER_COLUMN -> values.getFirst();
+            case Operation.GROUPING_SET_TAG -> TRUE;
             case "now", "current_timestamp", "localtimestamp" -> context.readClock();
             case "current_date" -> cast(context.readClock(), Type.DATE);
             case "row" -> throw createUnsupportedError("Row values are supported only in comparisons and IN");
@@ -295,7 +296,7 @@ final class ExpressionBinder {
         return values;
     }
 
-    private static boolean hasName(RexNode node, String name) {
+    static boolean hasName(RexNode node, String name) {
         return findOperation(node) instanceof Operation.Named named
                 && named.name().equals(name);
     }

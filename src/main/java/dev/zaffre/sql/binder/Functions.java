@@ -219,8 +219,7 @@ final class Functions {
     }
 
     private static Expression bindLogarithm(List<Expression> baseAndNumber) {
-        return Operators.bind(
-                "/", List.of(bind("ln", baseAndNumber.subList(1, 2)), bind("ln", baseAndNumber.subList(0, 1))));
+        return callCoerced(ScalarFunction.LOGARITHM, DOUBLE, baseAndNumber, DOUBLE, DOUBLE);
     }
 
     private static Expression scale(Expression number, double factor) {

@@ -56,7 +56,8 @@ record Interval(Expression months, Expression days, Expression microseconds) {
 
     private static Interval createField(BigDecimal count, String unit) {
         return switch (unit.length() > 2 ? unit.replaceFirst("s$", "") : unit) {
-            case "year", "yr", "y" -> create(count, 12, 0, 0);
+            case "year", "yr", "y" ->
+                create(count.multiply(BigDecimal.valueOf(12)).setScale(0, RoundingMode.HALF_EVEN), 1, 0, 0);
             case "quarter" -> create(count, 3, 0, 0);
             case "month", "mon" -> create(count, 1, 0, 0);
             case "week", "w" -> create(count, 0, 7, 0);

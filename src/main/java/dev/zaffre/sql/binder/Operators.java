@@ -11,6 +11,7 @@ import static dev.zaffre.sql.logical.Scalars.or;
 import static dev.zaffre.sql.logical.Scalars.test;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
@@ -120,6 +121,11 @@ final class Operators {
                 || !Coercions.isUntyped(literal)
                 || Objects.requireNonNullElse(literal.text(), "").codePoints().count() > 1) {
             throw createInvalidError("ESCAPE requires a constant of at most one character");
+        }
+        if (ignoresCase
+                && Objects.requireNonNullElse(literal.text(), "").codePoints().anyMatch(Character::isLetter)) {
+            throw createUnsupportedError(
+                    "ILIKE with the letter '" + literal.text() + "' as its ESCAPE is not supported");
         }
         return call(
                 ScalarFunction.LIKE,

@@ -98,7 +98,8 @@ record ScalarSubquery(Relation relation, Expression value) {
     private static ScalarSubquery joinFirstRow(
             ColumnRegistry columns, Decorrelator decorrelator, Sort sort, Expression value) {
         ColumnReference field = columns.create(value);
-        DomainJoin candidates = decorrelator.bindToDomain(new Extend(sort.input(), Map.of(field, value)));
+        DomainJoin candidates = decorrelator.bindToDomain(
+                new Extend(Repeatability.makeRepeatable(sort.input(), columns), Map.of(field, value)));
         for (OrderKey key : sort.order()) {
             candidates = keepFirstValue(columns, candidates, key);
             Relations.checkSize(candidates.relation());

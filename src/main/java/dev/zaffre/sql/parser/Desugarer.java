@@ -69,6 +69,8 @@ final class Desugarer {
             rewriteArrayComparison(index, "in (");
         } else if (token.isAnyOf("<>", "!=") && matches(index + 1, List.of("all", "(", "array", "["))) {
             rewriteArrayComparison(index, "not in (");
+        } else if (token.isAnyOf("isnull", "notnull") && endsOperand(index - 1)) {
+            replace(index, 1, token.is("isnull") ? "is null" : "is not null");
         } else if (token.is("join") && !isName(index)) {
             rewriteAliasedJoin(index);
         }
@@ -151,7 +153,7 @@ final class Desugarer {
     private boolean endsOperand(int index) {
         Token token = get(index);
         return token.isName()
-                ? isName(index) || token.isAnyOf("end", "null")
+                ? isName(index) || token.isAnyOf("end", "null", "true", "false")
                 : token.kind() != Token.Kind.SYMBOL || token.is(")");
     }
 

@@ -76,7 +76,7 @@ final class NameValidator extends SqlValidatorImpl {
     protected void validateGroupClause(SqlSelect select) {
         SqlNodeList keys = select.getGroup();
         if (keys != null) {
-            if (keys.stream().anyMatch(SqlLiteral.class::isInstance)) {
+            if (keys.stream().anyMatch(key -> key instanceof SqlLiteral || key.getKind() == SqlKind.GROUPING_SETS)) {
                 expandStars(select);
             }
             select.setGroupBy(QueryNormalizer.mapList(keys, key -> resolveNames(key, select)));
@@ -173,12 +173,41 @@ final class NameValidator extends SqlValidatorImpl {
 
     /** Keeps Calcite from requiring that the columns of enclosing queries be grouped. */
     private SqlNode hideOuterColumns(SqlNode expression, SqlSelect select) {
-        SelectScope scope = requireNonNull(getRawSelectScope(select));
+        refuseOuterAggregates(expression, select);
         return mapNames(
                 expression,
-                name -> scope.getChildren().contains(scope.fullyQualify(name).namespace)
-                        ? name
-                        : OpaqueFunction.createCall(Operation.OUTER_COLUMN, name, List.of(name)));
+                name -> isOuterColumn(name, select)
+                        ? OpaqueFunction.createCall(Operation.OUTER_COLUMN, name, List.of(name))
+                        : name);
+    }
+
+    private boolean isOuterColumn(SqlNode node, SqlSelect select) {
+        SelectScope scope = requireNonNull(getRawSelectScope(select));
+        return node instanceof SqlIdentifier name && !scope.getChildren().contains(scope.fullyQualify(name).namespace);
+    }
+
+    /** An aggregate that reads only the columns of an enclosing query belongs to that query, whereas Calcite computes it here. */
+    private void refuseOuterAggregates(SqlNode expression, SqlSelect select) {
+        if (!(expression instanceof SqlCall call) || call.isA(SqlKind.QUERY)) {
+            return;
+        }
+        if (call.getKind() != SqlKind.FILTER && !call.getOperator().isAggregator()) {
+            call.getOperandList().forEach(operand -> refuseOuterAggregates(operand, select));
+            return;
+        }
+        List<SqlNode> inputs = listNamesAndSubqueries(call).toList();
+        if (!inputs.isEmpty() && inputs.stream().allMatch(input -> isOuterColumn(input, select))) {
+            throw source.getPosition(call)
+                    .createError(
+                            ErrorCode.UNSUPPORTED,
+                            "An aggregate in a subquery that reads only columns of an enclosing query is not supported");
+        }
+    }
+
+    private static Stream<SqlNode> listNamesAndSubqueries(SqlNode expression) {
+        return expression instanceof SqlCall call && !call.isA(SqlKind.QUERY)
+                ? call.getOperandList().stream().flatMap(NameValidator::listNamesAndSubqueries)
+                : Stream.of(expression);
     }
 
     /** Lets the ordinals of GROUP BY count the columns of stars. */

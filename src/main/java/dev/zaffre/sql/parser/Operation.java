@@ -13,6 +13,9 @@ public sealed interface Operation {
     /** The name of the identity function around a column of an enclosing query, which exempts it from grouping. */
     String OUTER_COLUMN = "?outer";
 
+    /** The name of a group key that only makes a grouping set unique. It has no value. */
+    String GROUPING_SET_TAG = "?tag";
+
     /** A literal whose value is in the token at {@code lineNumber}. */
     record Placeholder(int lineNumber) implements Operation {}
 

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -45,7 +46,7 @@ final class QueryNormalizer {
             case SqlOrderBy sort ->
                 new SqlOrderBy(
                         sort.getParserPosition(),
-                        normalize(sort.query),
+                        normalize(sort.query instanceof SqlOrderBy inner ? selectAll(inner) : sort.query),
                         mapList(sort.orderList, this::normalizeKey),
                         checkRowCount(sort.offset),
                         checkRowCount(sort.fetch));
@@ -64,6 +65,25 @@ final class QueryNormalizer {
             case SqlJoin join -> normalizeJoin(join);
             default -> normalizeOperator((SqlCall) node);
         });
+    }
+
+    /** Calcite cannot validate an ORDER BY or LIMIT directly above another. */
+    private static SqlSelect selectAll(SqlNode query) {
+        SqlParserPos position = query.getParserPosition();
+        return new SqlSelect(
+                position,
+                null,
+                SqlNodeList.of(SqlIdentifier.star(position)),
+                query,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     private SqlNode normalizeOperator(SqlCall call) {
@@ -87,8 +107,11 @@ final class QueryNormalizer {
         }
         if (select.getGroup() != null) {
             checkLimit(
-                    select.getGroup(), countGroupingSets(select.getGroup()), MAX_GROUPING_SET_COUNT, "grouping sets");
-            copy.setGroupBy(mapList(select.getGroup(), this::normalizeKey));
+                    select.getGroup(),
+                    GroupingSets.countSets(select.getGroup()),
+                    MAX_GROUPING_SET_COUNT,
+                    "grouping sets");
+            copy.setGroupBy(GroupingSets.expandClause(mapList(select.getGroup(), this::normalizeKey)));
         }
         if (select.getHaving() != null) {
             copy.setHaving(expressions.normalizeCondition(select.getHaving()));
@@ -111,7 +134,7 @@ final class QueryNormalizer {
 
     private SqlNode normalizeJoin(SqlJoin join) {
         SqlNode condition = join.getCondition();
-        return new SqlJoin(
+        SqlJoin copy = new SqlJoin(
                 join.getParserPosition(),
                 normalize(join.getLeft()),
                 join.isNaturalNode(),
@@ -121,6 +144,23 @@ final class QueryNormalizer {
                 condition == null || condition instanceof SqlNodeList
                         ? condition
                         : expressions.normalizeCondition(condition));
+        boolean dependsOnPrecedence =
+                join.getJoinType().generatesNullsOnLeft() || join.isNatural() || condition instanceof SqlNodeList;
+        return dependsOnPrecedence ? moveBelowComma(copy) : copy;
+    }
+
+    /** Rewrites {@code (a, b) JOIN c}, which is how Calcite parses {@code a, b JOIN c}, as {@code a, (b JOIN c)}. */
+    private static SqlJoin moveBelowComma(SqlJoin join) {
+        if (join.getJoinType() == JoinType.COMMA || !(join.getLeft() instanceof SqlJoin earlier)) {
+            return join;
+        }
+        SqlJoin comma = moveBelowComma(earlier);
+        if (comma.getJoinType() != JoinType.COMMA) {
+            return join;
+        }
+        join.setLeft(comma.getRight());
+        comma.setRight(join);
+        return comma;
     }
 
     /** Normalizes an item of GROUP BY or ORDER BY, where an integer is the ordinal of an output column. */
@@ -138,22 +178,6 @@ final class QueryNormalizer {
             case DESCENDING, NULLS_FIRST, NULLS_LAST, ROLLUP, CUBE, GROUPING_SETS, ROW ->
                 mapOperands((SqlCall) key, this::normalizeKey);
             default -> expressions.normalize(key);
-        };
-    }
-
-    private static double countGroupingSets(SqlNode keys) {
-        if (keys instanceof SqlNodeList list) {
-            return list.stream().mapToDouble(QueryNormalizer::countGroupingSets).reduce(1, (a, b) -> a * b);
-        }
-        return switch (keys.getKind()) {
-            case CUBE -> Math.pow(2, ((SqlCall) keys).operandCount());
-            case ROLLUP -> ((SqlCall) keys).operandCount() + 1;
-            case GROUPING_SETS ->
-                ((SqlCall) keys)
-                        .getOperandList().stream()
-                                .mapToDouble(QueryNormalizer::countGroupingSets)
-                                .sum();
-            default -> 1;
         };
     }
 

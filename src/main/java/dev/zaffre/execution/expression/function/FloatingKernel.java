@@ -110,6 +110,7 @@ final class FloatingKernel implements Kernel {
             case EXP -> Math.exp(left);
             case LN -> Math.log(left);
             case LOG10 -> Math.log10(left);
+            case LOGARITHM -> computeLogarithm(left, right);
             case SIN -> Math.sin(left);
             case COS -> Math.cos(left);
             case TAN -> Math.tan(left);
@@ -119,6 +120,13 @@ final class FloatingKernel implements Kernel {
             case ATAN2 -> Math.atan2(left, right);
             default -> throw new IllegalStateException("Unexpected function " + function);
         };
+    }
+
+    /** The result for an integer power of {@code base} is exact, which the quotient of two rounded logarithms is not. */
+    private static double computeLogarithm(double base, double number) {
+        double quotient = base > 0 ? Math.log(number) / Math.log(base) : Double.NaN;
+        double exponent = Math.rint(quotient);
+        return Math.pow(base, exponent) == number ? exponent : quotient;
     }
 
     private static void roundToFloats(Buffer values, int rowCount) {

@@ -26,7 +26,8 @@ public final class Kernels {
             case DIVIDE, MODULO -> isFloating ? new FloatingKernel(call) : new ExactDivisionKernel(call);
             case NEGATE, ABS, SIGN, FLOOR, CEILING, ROUND, TRUNCATE ->
                 isFloating ? new FloatingKernel(call) : new ExactUnaryKernel(call);
-            case POWER, SQRT, CBRT, EXP, LN, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN, ATAN2 -> new FloatingKernel(call);
+            case POWER, SQRT, CBRT, EXP, LN, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN, LOGARITHM, ATAN2 ->
+                new FloatingKernel(call);
             case LIKE -> new LikeKernel(call, memory);
             case REGEXP_LIKE -> new RegexKernel(getLiteralText(call, 1));
             case LENGTH, OCTET_LENGTH, POSITION, STARTS_WITH, ENDS_WITH, ASCII -> new StringMeasureKernel(call);

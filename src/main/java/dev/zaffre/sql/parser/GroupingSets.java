@@ -1,0 +1,95 @@
+package dev.zaffre.sql.parser;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/**
+ * Expands ROLLUP, CUBE and GROUPING SETS into one list of grouping sets. Calcite drops some repeated sets and moves others to
+ * a second aggregation, so each set gets a tag key for each bit of its index, which makes it unique.
+ */
+final class GroupingSets {
+    private GroupingSets() {}
+
+    /** Returns the number of grouping sets of {@code keys}, without expanding them. */
+    static double countSets(SqlNode keys) {
+        if (keys instanceof SqlNodeList list) {
+            return list.stream().mapToDouble(GroupingSets::countSets).reduce(1, (a, b) -> a * b);
+        }
+        return switch (keys.getKind()) {
+            case CUBE -> Math.pow(2, getOperands(keys).size());
+            case ROLLUP -> getOperands(keys).size() + 1;
+            case GROUPING_SETS ->
+                getOperands(keys).stream().mapToDouble(GroupingSets::countSets).sum();
+            default -> 1;
+        };
+    }
+
+    /** Returns the GROUP BY clause {@code keys} with tagged sets, if it has several. */
+    static SqlNodeList expandClause(SqlNodeList keys) {
+        List<List<SqlNode>> sets = listSets(keys);
+        if (sets.size() == 1) {
+            return keys;
+        }
+        SqlParserPos position = keys.getParserPosition();
+        Operation tag = new Operation.Named(Operation.GROUPING_SET_TAG, RewrittenSql.getLineNumber(keys));
+        List<SqlNode> taggedSets = new ArrayList<>();
+        for (List<SqlNode> set : sets) {
+            List<SqlNode> taggedKeys = new ArrayList<>(set);
+            listBits(taggedSets.size())
+                    .forEach(bit -> taggedKeys.add(new OpaqueFunction("?tag " + bit, tag).createCall(position)));
+            taggedSets.add(
+                    taggedKeys.isEmpty()
+                            ? new SqlNodeList(position)
+                            : SqlStdOperatorTable.ROW.createCall(position, taggedKeys));
+        }
+        return new SqlNodeList(List.of(SqlStdOperatorTable.GROUPING_SETS.createCall(position, taggedSets)), position);
+    }
+
+    private static List<List<SqlNode>> listSets(SqlNode keys) {
+        if (keys instanceof SqlNodeList list) {
+            return Lists.cartesianProduct(
+                            list.stream().map(GroupingSets::listSets).toList())
+                    .stream()
+                    .map(parts -> parts.stream().flatMap(List::stream).toList())
+                    .toList();
+        }
+        List<SqlNode> operands = getOperands(keys);
+        return switch (keys.getKind()) {
+            case CUBE ->
+                IntStream.range(0, 1 << operands.size())
+                        .mapToObj(mask -> flattenRows(
+                                listBits(mask).mapToObj(operands::get).toList()))
+                        .toList();
+            case ROLLUP ->
+                IntStream.rangeClosed(0, operands.size())
+                        .mapToObj(length -> flattenRows(operands.subList(0, length)))
+                        .toList();
+            case GROUPING_SETS ->
+                operands.stream().flatMap(operand -> listSets(operand).stream()).toList();
+            default -> List.of(flattenRows(List.of(keys)));
+        };
+    }
+
+    private static List<SqlNode> flattenRows(List<SqlNode> keys) {
+        return keys.stream()
+                .flatMap(key -> (key.getKind() == SqlKind.ROW ? flattenRows(getOperands(key)) : List.of(key)).stream())
+                .toList();
+    }
+
+    private static IntStream listBits(int mask) {
+        return BitSet.valueOf(new long[] {mask}).stream();
+    }
+
+    private static List<SqlNode> getOperands(SqlNode node) {
+        return node instanceof SqlCall call ? call.getOperandList() : List.of();
+    }
+}
