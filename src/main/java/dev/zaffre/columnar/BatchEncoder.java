@@ -15,11 +15,12 @@ import dev.zaffre.memory.NativeMemory;
 public final class BatchEncoder {
     public static final int MAX_ROW_COUNT = 1 << 16;
 
-    private static final int MAX_COLUMN_HEADER_SIZE = 32;
+    private static final int MAX_COLUMN_HEADER_SIZE = 40;
     /** A dictionary row has a code, and may add an entry with a length. */
     private static final int MAX_STRING_ROW_SIZE = 6;
 
     private final MemoryContext memory;
+    private final IntegerEncoder integerEncoder;
     private final StringEncoder stringEncoder;
     private Buffer scratch = Buffer.EMPTY;
     private Buffer frame = Buffer.EMPTY;
@@ -27,7 +28,8 @@ public final class BatchEncoder {
     /** Creates an encoder for batches of any types, whose scratch space lives in {@code memory}. */
     public BatchEncoder(MemoryContext memory) {
         this.memory = memory;
-        this.stringEncoder = new StringEncoder(memory);
+        this.integerEncoder = new IntegerEncoder(memory);
+        this.stringEncoder = new StringEncoder(integerEncoder, memory);
     }
 
     /** Returns an upper bound of the size of the frame. It takes one pass over each string column. */
@@ -97,10 +99,10 @@ public final class BatchEncoder {
         if (source.getLayout() == Layout.STRING) {
             return stringEncoder.encode(source, rowCount, flagsAddress, address);
         }
-        address = Packing.pack(extractWords(source, 0, rowCount), rowCount, address);
+        address = integerEncoder.encode(extractWords(source, 0, rowCount), rowCount, address);
         if (source.getLayout() == Layout.INT128 && needsHighWords(source, rowCount)) {
             addFlag(flagsAddress, FrameFormat.HAS_HIGH_WORDS);
-            address = Packing.pack(extractWords(source, 1, rowCount), rowCount, address);
+            address = integerEncoder.encode(extractWords(source, 1, rowCount), rowCount, address);
         }
         return address;
     }

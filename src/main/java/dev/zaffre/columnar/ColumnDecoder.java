@@ -2,7 +2,6 @@ package dev.zaffre.columnar;
 
 import static dev.zaffre.columnar.FrameFormat.createCorruptionError;
 
-import dev.zaffre.columnar.FrameReader.PackedLongs;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
@@ -28,6 +27,7 @@ final class ColumnDecoder {
     private PackedLongs lengths = PackedLongs.ZEROS;
     private Buffer stringBytes = Buffer.EMPTY;
     private Buffer prefix = Buffer.EMPTY;
+    private Buffer prefixedBytes = Buffer.EMPTY;
     private Buffer entries = Buffer.EMPTY;
     private int entryCount;
 
@@ -52,17 +52,11 @@ final class ColumnDecoder {
         dictionary = null;
         bitmapAddress = reader.skipBytes(hasFlag(FrameFormat.HAS_NULLS) ? FrameFormat.getBitmapSize(rowCount) : 0);
         if (type.getLayout() != Layout.STRING) {
-            words = reader.readPacked(rowCount);
-            highWords = hasFlag(FrameFormat.HAS_HIGH_WORDS) ? reader.readPacked(rowCount) : PackedLongs.ZEROS;
+            words = PackedLongs.read(reader, rowCount);
+            highWords = hasFlag(FrameFormat.HAS_HIGH_WORDS) ? PackedLongs.read(reader, rowCount) : PackedLongs.ZEROS;
         } else if (hasFlag(FrameFormat.HAS_DICTIONARY)) {
             openDictionary(reader, rowCount);
         } else {
-            int prefixLength = hasFlag(FrameFormat.HAS_PREFIX) ? reader.readByte() : 0;
-            if (prefixLength > FrameFormat.MAX_PREFIX_LENGTH) {
-                throw createCorruptionError(
-                        "prefix length " + prefixLength + " exceeds " + FrameFormat.MAX_PREFIX_LENGTH);
-            }
-            prefix = new Buffer(reader.skipBytes(prefixLength), prefixLength);
             openStrings(reader, rowCount);
         }
     }
@@ -76,7 +70,7 @@ final class ColumnDecoder {
                 if (hasFlag(FrameFormat.HAS_DICTIONARY)) {
                     decodeCodes(firstRow, rowCount, values.address());
                 } else {
-                    decodeFlatStrings(firstRow, rowCount, values.address());
+                    decodeStrings(firstRow, rowCount, values.address());
                 }
             }
         }
@@ -97,7 +91,7 @@ final class ColumnDecoder {
         if (entryCount < 0 || entryCount > rowCount) {
             throw createCorruptionError("a dictionary has " + entryCount + " entries for " + rowCount + " rows");
         }
-        words = reader.readPacked(rowCount);
+        words = PackedLongs.read(reader, rowCount);
         openStrings(reader, entryCount);
         entries = memory.grow(entries, 16L * entryCount);
         decodeStrings(0, entryCount, entries.address());
@@ -108,7 +102,12 @@ final class ColumnDecoder {
     }
 
     private void openStrings(FrameReader reader, int count) {
-        lengths = reader.readPacked(count);
+        int prefixLength = hasFlag(FrameFormat.HAS_PREFIX) ? reader.readByte() : 0;
+        if (prefixLength > FrameFormat.MAX_PREFIX_LENGTH) {
+            throw createCorruptionError("prefix length " + prefixLength + " exceeds " + FrameFormat.MAX_PREFIX_LENGTH);
+        }
+        prefix = new Buffer(reader.skipBytes(prefixLength), prefixLength);
+        lengths = PackedLongs.read(reader, count);
         int byteCount = reader.readInt();
         stringBytes = new Buffer(reader.skipBytes(byteCount), byteCount);
         rewindStrings();
@@ -126,15 +125,16 @@ final class ColumnDecoder {
         }
     }
 
-    private void decodeFlatStrings(int firstRow, int rowCount, long target) {
-        decodeStrings(firstRow, rowCount, target);
+    private void decodeStrings(int firstRow, int rowCount, long target) {
+        decodeSuffixes(firstRow, rowCount, target);
         if (prefix.size() > 0 && rowCount > 0) {
             long byteCount = nextStringAddress - NativeMemory.getLong(target) + prefix.size() * rowCount;
-            prependPrefix(prefix, target, rowCount, output.allocateStringBytes(byteCount));
+            prefixedBytes = memory.grow(prefixedBytes, byteCount);
+            prependPrefix(prefix, target, rowCount, prefixedBytes.address());
         }
     }
 
-    private void decodeStrings(int firstIndex, int count, long target) {
+    private void decodeSuffixes(int firstIndex, int count, long target) {
         if (firstIndex < nextStringIndex) {
             rewindStrings();
         }

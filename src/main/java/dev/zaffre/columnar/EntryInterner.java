@@ -6,13 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the dictionaries that one column has in successive frames, so that its strings stay dictionary-encoded. */
 final class EntryInterner {
-    private static final int CAPACITY = 1 << 10;
-    private static final long MAX_BYTE_COUNT = 64L * CAPACITY;
+    private static final int MIN_CAPACITY = 1 << 10;
+    private static final int MAX_CAPACITY = 1 << 14;
+    private static final long MAX_BYTES_PER_ENTRY = 64;
 
     /** Fewer rows than this do not amortize the creation of the dictionary. */
     private static final int MIN_FIRST_ROW_COUNT = 256;
 
-    private static final int MIN_ROWS_PER_ENTRY = 4;
+    private static final int MIN_ROWS_PER_ENTRY = 2;
 
     private final MemoryContext memory;
     private @Nullable Dictionary dictionary;
@@ -30,8 +31,9 @@ final class EntryInterner {
     Dictionary internEntries(Buffer entries, int entryCount, int rowCount, Buffer codes) {
         if (dictionary == null
                 && rowCount >= MIN_FIRST_ROW_COUNT
-                && entryCount <= Math.min(CAPACITY, rowCount / MIN_ROWS_PER_ENTRY)) {
-            dictionary = new Dictionary(memory, CAPACITY, MAX_BYTE_COUNT);
+                && entryCount <= Math.min(MAX_CAPACITY, rowCount / MIN_ROWS_PER_ENTRY)) {
+            int capacity = Math.clamp(4L * entryCount, MIN_CAPACITY, MAX_CAPACITY);
+            dictionary = new Dictionary(memory, capacity, MAX_BYTES_PER_ENTRY * capacity);
         }
         for (int entry = 0; dictionary != null && !isFull && entry < entryCount; entry++) {
             int code = dictionary.intern(entries.getLong(2L * entry), (int) entries.getLong(2L * entry + 1));

@@ -10,13 +10,14 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * frame      = size:int32 checksum:int32 rowCount:int32 columnCount:int32 column* padding
- * column     = flags:int8 [nullBitmap] (packed | packed packed | strings | prefixed | dictionary)
- * packed     = width:int8 base:int64 [step:int64] ((value - base) / step):width*
- * strings    = lengths:packed byteCount:int32 bytes
- * prefixed   = prefixLength:int8 prefix suffixes:strings
+ * column     = flags:int8 [nullBitmap] (packed | packed packed | strings | dictionary)
+ * packed     = form:int8 width:int8 base:int64 [step:int64] [wordCount:int32 highParts] lowBits
+ * strings    = [prefixLength:int8 prefix] suffixLengths:packed byteCount:int32 suffixes
  * dictionary = entryCount:int32 codes:packed entries:strings
  * </pre>
  *
+ * Of each {@code (value - base) / step}, the low {@code width} bits are in {@link BitPacking} and the others in
+ * {@link UnaryCodes}.
  * The checksum is the CRC32C of all bytes after it. A double is packed as its bits.
  */
 final class FrameFormat {
@@ -26,7 +27,7 @@ final class FrameFormat {
     static final int COLUMN_COUNT_INDEX = 3;
     static final int HEADER_SIZE = 16;
     static final int PADDING = Strings.READ_AHEAD;
-    static final int PACKED_HEADER_SIZE = 9;
+    static final int PACKED_HEADER_SIZE = 10;
 
     static final int HAS_NULLS = 1;
     /** An INT128 column stores its high words too; otherwise they are the sign of the low words. */
@@ -36,8 +37,11 @@ final class FrameFormat {
     static final int HAS_PREFIX = 8;
     static final int MAX_PREFIX_LENGTH = 16;
 
-    /** The bit of a packed width that announces a step; without it, the step is 1. */
-    static final int HAS_STEP = 16;
+    /** The bits of a packed form. Without a step, it is 1. */
+    static final int HAS_STEP = 1;
+
+    static final int HAS_HIGH_PARTS = 2;
+    static final int IS_CUMULATIVE = 4;
 
     private static final int CHECKSUM_END = 8;
 

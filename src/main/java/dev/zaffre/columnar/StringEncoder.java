@@ -4,7 +4,7 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
 
-/** Writes the {@code strings}, {@code prefixed} and {@code dictionary} forms of {@link FrameFormat}. */
+/** Writes the {@code strings} and {@code dictionary} forms of {@link FrameFormat}. */
 final class StringEncoder {
     /** Flat strings become a dictionary if they have at most this many values, so that a code takes one byte. */
     private static final int MAX_DETECTED_ENTRY_COUNT = 256;
@@ -19,6 +19,7 @@ final class StringEncoder {
     /** Most columns show in this many rows that they have no prefix, and fewer rows are not worth one. */
     private static final int PREFIX_SAMPLE_SIZE = 32;
 
+    private final IntegerEncoder integerEncoder;
     private final MemoryContext memory;
     /** One long for each row: frame-local codes, then lengths. */
     private Buffer words = Buffer.EMPTY;
@@ -29,7 +30,8 @@ final class StringEncoder {
     /** An open-addressing table of flat strings; each slot holds a frame-local code plus one, or 0. */
     private Buffer slots = Buffer.EMPTY;
 
-    StringEncoder(MemoryContext memory) {
+    StringEncoder(IntegerEncoder integerEncoder, MemoryContext memory) {
+        this.integerEncoder = integerEncoder;
         this.memory = memory;
     }
 
@@ -42,24 +44,28 @@ final class StringEncoder {
                 ? deduplicateStrings(column.values().address(), rowCount)
                 : renumberCodes(column.values(), dictionary, rowCount);
         if (entryCount == TOO_MANY_ENTRIES) {
-            return writeFlatStrings(clearNullStrings(column, rowCount), rowCount, flagsAddress, target);
+            return writeStrings(clearNullStrings(column, rowCount), rowCount, flagsAddress, target);
         }
         BatchEncoder.addFlag(flagsAddress, FrameFormat.HAS_DICTIONARY);
         NativeMemory.setInt(target, entryCount);
-        return writeStrings(entries.address(), entryCount, 0, Packing.pack(words.address(), rowCount, target + 4));
+        return writeStrings(
+                entries.address(),
+                entryCount,
+                flagsAddress,
+                integerEncoder.encode(words.address(), rowCount, target + 4));
     }
 
-    private long writeFlatStrings(long strings, int count, long flagsAddress, long target) {
+    private long writeStrings(long strings, int count, long flagsAddress, long target) {
         boolean mayHavePrefix =
                 count >= PREFIX_SAMPLE_SIZE && findPrefixLength(strings, PREFIX_SAMPLE_SIZE) >= MIN_PREFIX_LENGTH;
         int prefixLength = mayHavePrefix ? findPrefixLength(strings, count) : 0;
         if (prefixLength < MIN_PREFIX_LENGTH) {
-            return writeStrings(strings, count, 0, target);
+            return writeSuffixes(strings, count, 0, target);
         }
         BatchEncoder.addFlag(flagsAddress, FrameFormat.HAS_PREFIX);
         NativeMemory.setByte(target, (byte) prefixLength);
         NativeMemory.copy(NativeMemory.getLong(strings), target + 1, prefixLength);
-        return writeStrings(strings, count, prefixLength, target + 1 + prefixLength);
+        return writeSuffixes(strings, count, prefixLength, target + 1 + prefixLength);
     }
 
     /** Returns the length of the common prefix of {@code count} strings, up to two words. */
@@ -186,9 +192,9 @@ final class StringEncoder {
         return entryCount;
     }
 
-    private long writeStrings(long strings, int count, int prefixLength, long target) {
+    private long writeSuffixes(long strings, int count, int prefixLength, long target) {
         extractLengths(strings, count, prefixLength, words.address());
-        long bytesAddress = Packing.pack(words.address(), count, target) + 4;
+        long bytesAddress = integerEncoder.encode(words.address(), count, target) + 4;
         long endAddress = Strings.concatenate(strings, count, prefixLength, bytesAddress);
         NativeMemory.setInt(bytesAddress - 4, (int) (endAddress - bytesAddress));
         return endAddress;

@@ -3,7 +3,11 @@ package dev.zaffre.exchange;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.RowClusterer;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
@@ -12,19 +16,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the rows for each of a task's sinks, and writes them as frames of the size that the sink prefers. */
 final class FrameAssembler {
-    private static final int MAX_FRAME_ROW_COUNT = 16_384;
+    private static final int MAX_FRAME_ROW_COUNT = 32_768;
 
     /** A batch of this many rows is a frame by itself, which saves copying it. */
     private static final int MIN_DIRECT_ROW_COUNT = 3_072;
 
+    /** Each frame repeats the entries that it uses, which for a larger dictionary cost more than copying the rows does. */
+    private static final int MAX_DIRECT_DICTIONARY_SIZE = 1_024;
+
     private static final int MIN_FRAME_SIZE = 8 << 10;
-    private static final int MAX_BUFFERED_BYTES = 4 << 20;
+    private static final int MAX_FRAME_SIZE = 1 << 20;
+    private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
     private final List<FrameSink> sinks;
     private final List<BatchBuilder> builders = new ArrayList<>();
     private final BatchEncoder encoder;
     private final @Nullable RowHasher hasher;
+    private final @Nullable RowClusterer clusterer;
     private final long maxFrameSize;
+
+    /** Whether a frame takes fewer bytes for each row the larger it is, so that the size that a sink prefers is ignored. */
+    private boolean prefersLargeFrames;
+
     private int sourceId = Batch.NO_SOURCE;
 
     /** The last frame of {@code encoder}, until it is known whether it ends its source. */
@@ -32,12 +45,18 @@ final class FrameAssembler {
 
     private record EncodedFrame(Buffer bytes, int rowCount, long rowHash) {}
 
-    FrameAssembler(List<Type> types, List<FrameSink> sinks, boolean hashesRows, MemoryContext memory) {
+    /** With {@code hashKeys}, the rows of a frame may be reordered. */
+    FrameAssembler(
+            List<Type> types, List<FrameSink> sinks, List<Integer> hashKeys, boolean hashesRows, MemoryContext memory) {
         this.sinks = sinks;
         encoder = new BatchEncoder(memory);
         hasher = hashesRows ? new RowHasher() : null;
+        boolean hasIntegerKey =
+                hashKeys.size() == 1 && types.get(hashKeys.getFirst()).getLayout() == Layout.LONG;
+        clusterer = hasIntegerKey ? new RowClusterer(types, hashKeys.getFirst(), memory) : null;
+        prefersLargeFrames = hasIntegerKey;
         long bufferedBytes = Math.min(MAX_BUFFERED_BYTES, memory.getPool().getLimit() / 128);
-        maxFrameSize = Math.max(MIN_FRAME_SIZE, bufferedBytes / sinks.size());
+        maxFrameSize = Math.clamp(bufferedBytes / sinks.size(), MIN_FRAME_SIZE, MAX_FRAME_SIZE);
         sinks.forEach(_ -> builders.add(new BatchBuilder(types, memory)));
     }
 
@@ -47,7 +66,8 @@ final class FrameAssembler {
             writeFrame(0, true);
             sourceId = batch.sourceId();
         }
-        if (batch.rowCount() >= MIN_DIRECT_ROW_COUNT) {
+        prefersLargeFrames = hasher == null && hasLargeDictionary(batch);
+        if (batch.rowCount() >= MIN_DIRECT_ROW_COUNT && !prefersLargeFrames) {
             writeFrame(0, false);
             pendingFrame = encodeFrame(batch);
         } else if (batch.rowCount() > 0) {
@@ -72,11 +92,26 @@ final class FrameAssembler {
         BatchBuilder builder = builders.get(sinkIndex);
         if (pendingFrame != null
                 || builder.getRowCount() >= MAX_FRAME_ROW_COUNT
-                || builder.getByteCount()
-                        >= Math.min(maxFrameSize, sinks.get(sinkIndex).getFrameSize())) {
+                || builder.getByteCount() >= chooseFrameSize(sinkIndex)) {
             writeFrame(sinkIndex, false);
         }
         return builder;
+    }
+
+    private long chooseFrameSize(int sinkIndex) {
+        return prefersLargeFrames
+                ? maxFrameSize
+                : Math.min(maxFrameSize, sinks.get(sinkIndex).getFrameSize());
+    }
+
+    private static boolean hasLargeDictionary(Batch batch) {
+        for (Vector column : batch.columns()) {
+            Dictionary dictionary = column.dictionary();
+            if (dictionary != null && dictionary.getSize() > MAX_DIRECT_DICTIONARY_SIZE) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Writes the pending frame or the collected rows. There are never both. */
@@ -92,6 +127,7 @@ final class FrameAssembler {
     }
 
     private EncodedFrame encodeFrame(Batch batch) {
-        return new EncodedFrame(encoder.encode(batch), batch.rowCount(), hasher == null ? 0 : hasher.sumHashes(batch));
+        Buffer bytes = encoder.encode(clusterer == null ? batch : clusterer.clusterRows(batch));
+        return new EncodedFrame(bytes, batch.rowCount(), hasher == null ? 0 : hasher.sumHashes(batch));
     }
 }

@@ -1,11 +1,11 @@
 package dev.zaffre.exchange;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.CountingSort;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The last operator of a task: it partitions rows among the task's sinks, and encodes them. */
 public final class OutputOperator implements Operator {
-    /** Rows for a single sink wait this long for a full frame, so that a selective query streams its first rows. */
+    /** Rows for a single sink wait this long for a full batch, so that a selective query streams its first rows. */
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final List<FrameSink> sinks;
@@ -23,11 +23,12 @@ public final class OutputOperator implements Operator {
     private final boolean hashesRows;
     private final FrameAssembler assembler;
     private final CpuAccount cpuAccount;
+    private final int batchSize;
     private final int[] partitions;
     private final int[] partitionedRows;
     private final int[] partitionRows;
     private final int[] partitionEnds;
-    private long lastWriteNanos = System.nanoTime();
+    private long delayStartNanos = System.nanoTime();
     private @Nullable CompletableFuture<?> blocker;
     private boolean inputFinished;
 
@@ -50,8 +51,10 @@ public final class OutputOperator implements Operator {
         cpuAccount = context.getFragment().cpuAccount();
         this.partitioner = partitioner;
         this.splitCount = splitCount;
-        assembler = new FrameAssembler(types, sinks, hashesRows, context.getMemory());
-        int scratchSize = partitioner == null ? 0 : context.getBatchSize();
+        List<Integer> hashKeys = partitioner == null ? List.of() : partitioner.listHashKeys();
+        assembler = new FrameAssembler(types, sinks, hashKeys, hashesRows, context.getMemory());
+        batchSize = context.getBatchSize();
+        int scratchSize = partitioner == null ? 0 : batchSize;
         partitions = new int[scratchSize];
         partitionedRows = new int[scratchSize];
         partitionRows = new int[scratchSize];
@@ -70,6 +73,9 @@ public final class OutputOperator implements Operator {
                 cpuAccount.markStreaming();
             }
             assembler.append(batch);
+            if (batch.rowCount() == batchSize) {
+                delayStartNanos = System.nanoTime();
+            }
         } else {
             partitioner.assignPartitions(batch, partitions);
             appendPartitions(batch);
@@ -91,9 +97,9 @@ public final class OutputOperator implements Operator {
     public @Nullable Batch getOutput() {
         if (blocker != null) {
             flushSinks();
-        } else if (partitioner == null && System.nanoTime() - lastWriteNanos > MAX_DELAY_NANOS) {
+        } else if (partitioner == null && System.nanoTime() - delayStartNanos > MAX_DELAY_NANOS) {
             assembler.writeFrames(false);
-            lastWriteNanos = System.nanoTime();
+            delayStartNanos = System.nanoTime();
             flushSinks();
         }
         return null;
@@ -114,18 +120,8 @@ public final class OutputOperator implements Operator {
         sinks.forEach(FrameSink::close);
     }
 
-    /** Groups the rows by partition with a counting sort. */
     private void appendPartitions(Batch batch) {
-        Arrays.fill(partitionEnds, 0);
-        for (int row = 0; row < batch.rowCount(); row++) {
-            partitionEnds[partitions[row] + 1]++;
-        }
-        for (int partition = 1; partition < sinks.size(); partition++) {
-            partitionEnds[partition] += partitionEnds[partition - 1];
-        }
-        for (int row = 0; row < batch.rowCount(); row++) {
-            partitionedRows[partitionEnds[partitions[row]]++] = row;
-        }
+        CountingSort.sortRows(partitions, batch.rowCount(), partitionEnds, sinks.size(), partitionedRows);
         for (int partition = 0; partition < sinks.size(); partition++) {
             int start = partition == 0 ? 0 : partitionEnds[partition - 1];
             int count = partitionEnds[partition] - start;

@@ -9,6 +9,11 @@ import java.util.List;
 public interface Partitioner {
     void assignPartitions(Batch batch, int[] partitions);
 
+    /** Returns the columns whose hash chooses the partition, if any. The order of such a partition's rows is arbitrary. */
+    default List<Integer> listHashKeys() {
+        return List.of();
+    }
+
     /**
      * Returns a partitioner that cuts the hash of {@code keys} into equal ranges. When each worker gets the same number
      * of consecutive partitions, a key has the same owner whatever that number is, which keeps its lookups cached.
@@ -16,10 +21,18 @@ public interface Partitioner {
     static Partitioner byHash(List<Integer> keys, long seed, int partitionCount, int batchSize) {
         int[] keyIndexes = keys.stream().mapToInt(Integer::intValue).toArray();
         long[] hashes = new long[batchSize];
-        return (batch, partitions) -> {
-            Hashing.hashRows(batch, keyIndexes, seed, hashes);
-            for (int row = 0; row < batch.rowCount(); row++) {
-                partitions[row] = (int) (((hashes[row] >>> 32) * partitionCount) >>> 32);
+        return new Partitioner() {
+            @Override
+            public void assignPartitions(Batch batch, int[] partitions) {
+                Hashing.hashRows(batch, keyIndexes, seed, hashes);
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    partitions[row] = (int) (((hashes[row] >>> 32) * partitionCount) >>> 32);
+                }
+            }
+
+            @Override
+            public List<Integer> listHashKeys() {
+                return keys;
             }
         };
     }

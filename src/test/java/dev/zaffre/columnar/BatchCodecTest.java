@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -67,12 +68,12 @@ class BatchCodecTest {
     }
 
     @Test
-    void flatStringsWithFewValuesTakeOneByteEach() {
+    void flatStringsWithFewValuesTakeTheBitsOfTheirCodes() {
         List<List<Object>> rows = IntStream.range(0, 10_000)
                 .mapToObj(row -> List.<Object>of("category_" + row % 40))
                 .toList();
         Buffer frame = encode(harness.createBatch(List.of(Type.VARCHAR), rows));
-        assertThat(frame.size()).isBetween(10_000L, 11_000L);
+        assertThat(frame.size()).isBetween(7_500L, 7_700L);
         assertThat(readRows(new BatchDecoder(List.of(Type.VARCHAR), memory).decode(frame)))
                 .isEqualTo(rows);
     }
@@ -97,6 +98,33 @@ class BatchCodecTest {
             assertRoundTrip(
                     Type.BIGINT,
                     Arrays.stream(values).mapToObj(List::<Object>of).toList());
+        }
+    }
+
+    @Test
+    void aFewLargeValuesDoNotWidenTheOthers() {
+        List<List<Object>> rows = generateLongs(8_000, row -> row % 1_000 == 0 ? 500 : 1);
+        assertThat(assertRoundTrip(Type.BIGINT, rows).size()).isLessThan(1_600);
+    }
+
+    @Test
+    void ascendingValuesTakeTwoBitsMoreThanTheirMeanGap() {
+        List<List<Object>> rows = generateLongs(8_000, row -> 64L * row + random.nextInt(64));
+        assertThat(assertRoundTrip(Type.BIGINT, rows).size()).isBetween(8_000L, 8_100L);
+    }
+
+    @Test
+    void integersOfAnyWidthSkewAndOrderAreKept() {
+        for (int iteration = 0; iteration < 2_000; iteration++) {
+            long base = random.nextLong();
+            long step = random.nextBoolean() ? 1 : random.nextInt(1, 1 << 20);
+            int minShift = random.nextInt(64);
+            int maxShift = random.nextInt(minShift, 64);
+            long[] values = random.longs(random.nextInt(1, 600))
+                    .map(value -> base + step * (value >>> random.nextInt(minShift, maxShift + 1)))
+                    .toArray();
+            Arrays.sort(values, 0, random.nextBoolean() ? 0 : values.length - random.nextInt(2));
+            assertRoundTrip(Type.BIGINT, generateLongs(values.length, row -> values[row]));
         }
     }
 
@@ -171,6 +199,13 @@ class BatchCodecTest {
                 }
             });
         }
+    }
+
+    private static List<List<Object>> generateLongs(int rowCount, IntToLongFunction generator) {
+        return IntStream.range(0, rowCount)
+                .mapToLong(generator)
+                .mapToObj(List::<Object>of)
+                .toList();
     }
 
     private byte[] encodeRandomRows(int rowCount) {

@@ -1,0 +1,73 @@
+package dev.zaffre.columnar;
+
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
+
+/** Kernels for integers of a fixed number of bits. They may read and overwrite 8 bytes past the packed form. */
+final class BitPacking {
+    /** A wider value may not fit the word at its first byte, so the next width is 64. */
+    static final int MAX_UNALIGNED_WIDTH = 56;
+
+    private BitPacking() {}
+
+    static int countBits(long unsignedValue) {
+        return Long.SIZE - Long.numberOfLeadingZeros(unsignedValue);
+    }
+
+    static long getByteCount(int width, int count) {
+        return ((long) width * count + 7) >>> 3;
+    }
+
+    /** Writes the low {@code width} bits of each {@code value - base}, and returns the end address. */
+    static long pack(Buffer values, int count, long base, int width, long target) {
+        if (width == Long.SIZE) {
+            packWords(values, count, base, new Buffer(target, 8L * count));
+        } else if (width > 0) {
+            packUnaligned(values, count, base, width, target);
+        }
+        return target + getByteCount(width, count);
+    }
+
+    /** Writes {@code base} plus each of {@code count} values from {@code firstIndex} on. */
+    static void unpack(long source, int width, int firstIndex, int count, long base, Buffer target) {
+        if (width == 0) {
+            fillWords(base, count, target);
+        } else {
+            unpackUnaligned(source, width, (long) width * firstIndex, count, base, target);
+        }
+    }
+
+    private static void packWords(Buffer values, int count, long base, Buffer target) {
+        for (int index = 0; index < count; index++) {
+            target.setLong(index, values.getLong(index) - base);
+        }
+    }
+
+    private static void packUnaligned(Buffer values, int count, long base, int width, long target) {
+        long mask = -1L >>> -width;
+        long word = 0;
+        int bitCount = 0;
+        for (int index = 0; index < count; index++) {
+            word |= ((values.getLong(index) - base) & mask) << bitCount;
+            NativeMemory.setLong(target, word);
+            bitCount += width;
+            target += bitCount >>> 3;
+            word >>>= bitCount & ~7;
+            bitCount &= 7;
+        }
+    }
+
+    private static void fillWords(long value, int count, Buffer target) {
+        for (int index = 0; index < count; index++) {
+            target.setLong(index, value);
+        }
+    }
+
+    private static void unpackUnaligned(long source, int width, long bitIndex, int count, long base, Buffer target) {
+        long mask = -1L >>> -width;
+        for (int index = 0; index < count; index++) {
+            target.setLong(index, base + ((NativeMemory.getLong(source + (bitIndex >>> 3)) >>> (bitIndex & 7)) & mask));
+            bitIndex += width;
+        }
+    }
+}
