@@ -9,16 +9,18 @@ import dev.zaffre.plan.PlanNode;
 public final class AggregateFactory implements OperatorFactory {
     private final Aggregation aggregation;
     private final boolean partial;
+    private final boolean combinesStreams;
 
     public AggregateFactory(PlanNode.Aggregate node) {
         aggregation = new Aggregation(node.input().getOutputTypes(), node.keys(), node.calls(), node.getOutputTypes());
         partial = node.partial();
+        combinesStreams = node.input() instanceof PlanNode.RemoteSource;
     }
 
     @Override
     public Operator createOperator(OperatorContext context) {
         return partial
-                ? new PartialAggregateOperator(aggregation, context)
+                ? new PartialAggregateOperator(aggregation, combinesStreams, context)
                 : new FinalAggregateOperator(aggregation, context);
     }
 }

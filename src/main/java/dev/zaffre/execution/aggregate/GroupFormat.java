@@ -83,7 +83,7 @@ final class GroupFormat {
     Batch read(long[] groups, int count, List<ScratchVector> columns) {
         List<Vector> keys = new ArrayList<>(keyColumns.size());
         for (KeyColumn keyColumn : keyColumns) {
-            keys.add(keyColumn.getField().read(groups, count, columns.get(keys.size())));
+            keys.add(keyColumn.read(groups, count, columns.get(keys.size())));
         }
         return appendAggregates(new Batch(count, keys), groups, columns);
     }

@@ -177,7 +177,7 @@ final class GroupTable implements AutoCloseable {
     private void findGroupsByHash(Batch keys, long[] target) {
         int rowCount = keys.rowCount();
         for (int keyIndex : keyIndexes) {
-            format.getKeyColumns().get(keyIndex).setInput(keys.getColumn(keyIndex), rowCount);
+            format.getKeyColumns().get(keyIndex).setInput(keys.getColumn(keyIndex), rowCount, rows);
         }
         Hashing.hashRows(keys, keyIndexes, seed, hashes);
         if (needsPrefetch()) {

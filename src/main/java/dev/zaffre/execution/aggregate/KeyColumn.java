@@ -1,11 +1,13 @@
 package dev.zaffre.execution.aggregate;
 
+import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.rows.RowFields;
 import dev.zaffre.execution.rows.RowPages;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
@@ -21,6 +23,11 @@ final class KeyColumn {
     /** Whether the strings belong to a dictionary, which outlives the groups. */
     private boolean areStringsStable;
 
+    /** Set while all input has had this dictionary. The groups then hold its codes instead of string addresses. */
+    private @Nullable Dictionary dictionary;
+
+    private boolean hasInput;
+
     KeyColumn(Type type, FieldAllocator fields, MemoryContext memory) {
         field = ValueField.allocate(type.getLayout(), fields);
         scratch = new ScratchVector(type, memory);
@@ -35,20 +42,30 @@ final class KeyColumn {
         return field.layout() == Layout.STRING && !areStringsStable;
     }
 
-    void setInput(Vector vector, int rowCount) {
+    /** Starts a batch. {@code rows} are all groups that are yet to be read. */
+    void setInput(Vector vector, int rowCount, GroupRows rows) {
+        if (!hasInput) {
+            dictionary = vector.dictionary();
+            hasInput = true;
+        } else if (dictionary != null && !dictionary.equals(vector.dictionary())) {
+            replaceCodes(dictionary, rows.createIterator());
+            dictionary = null;
+        }
         nulls = vector.nulls();
         areStringsStable = vector.dictionary() != null;
         if (field.layout() == Layout.DOUBLE) {
             values = scratch.prepareValues(rowCount);
             normalizeDoubles(vector.values(), rowCount, values);
         } else {
-            values = scratch.flatten(vector, rowCount).values();
+            values = dictionary != null
+                    ? vector.values()
+                    : scratch.flatten(vector, rowCount).values();
         }
     }
 
     /** Stores the key of each of the first {@code count} of {@code rows} in its new group. */
     void store(int[] rows, int count, long[] groups, RowPages stringPages) {
-        switch (field.layout()) {
+        switch (getStoredLayout()) {
             case LONG, DOUBLE -> storeWords(rows, count, groups, 1, 0);
             case INT128 -> {
                 storeWords(rows, count, groups, 2, 0);
@@ -60,7 +77,7 @@ final class KeyColumn {
 
     /** Marks the rows from {@code start} to {@code end} whose key is not their group's, and returns whether any is. */
     boolean markMismatches(int start, int end, long[] groups, boolean[] mismatches) {
-        return switch (field.layout()) {
+        return switch (getStoredLayout()) {
             case LONG, DOUBLE -> compareWords(start, end, groups, 1, 0, mismatches);
             case INT128 -> {
                 boolean hasLowMismatch = compareWords(start, end, groups, 2, 0, mismatches);
@@ -68,6 +85,33 @@ final class KeyColumn {
             }
             case STRING -> compareStrings(start, end, groups, mismatches);
         };
+    }
+
+    /** Copies the keys of the first {@code count} of {@code groups} to {@code target}. */
+    Vector read(long[] groups, int count, ScratchVector target) {
+        if (dictionary == null) {
+            return field.read(groups, count, target);
+        }
+        Buffer codes = target.prepareValues(count);
+        RowFields.gatherValues(1, groups, count, field.offset(), codes);
+        return new Vector(
+                target.getType(),
+                codes,
+                field.attachNulls(codes, groups, count, target).nulls(),
+                dictionary);
+    }
+
+    private Layout getStoredLayout() {
+        return dictionary == null ? field.layout() : Layout.LONG;
+    }
+
+    private void replaceCodes(Dictionary source, GroupIterator iterator) {
+        long[] groups = new long[1];
+        while (iterator.next(groups, 1) > 0) {
+            long code = NativeMemory.getLong(groups[0] + field.offset());
+            NativeMemory.setLong(groups[0] + field.offset(), source.getAddress(code));
+            NativeMemory.setInt(groups[0] + field.lengthOffset(), source.getLength(code));
+        }
     }
 
     private static void normalizeDoubles(Buffer source, int rowCount, Buffer target) {

@@ -11,12 +11,13 @@ final class PartialAggregateOperator extends AggregateOperator {
     private static final long SEED = -1;
 
     private final GroupFormat format;
-    private final ReductionPolicy policy = new ReductionPolicy();
+    private final ReductionPolicy policy;
     private long[] singleRowGroups = new long[0];
 
-    PartialAggregateOperator(Aggregation aggregation, OperatorContext context) {
+    PartialAggregateOperator(Aggregation aggregation, boolean combinesStreams, OperatorContext context) {
         super(aggregation, context);
         format = new GroupFormat(aggregation, context.getMemory());
+        policy = new ReductionPolicy(combinesStreams);
     }
 
     @Override
@@ -42,18 +43,17 @@ final class PartialAggregateOperator extends AggregateOperator {
             table = new GroupTable(format, SEED, context);
             policy.startTable();
         }
-        if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount(), format.selectKeys(batch)))
-                || table.isFull(batch)) {
+        if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount())) || table.isFull(batch)) {
             emitTable();
         } else if (table.tryAdd(batch)) {
-            policy.addRows(batch.rowCount());
+            policy.addRows(format.selectKeys(batch));
             input = null;
         }
     }
 
     /** Makes each row a group of its own. */
     private Batch passThrough(Batch batch) {
-        policy.addRows(batch.rowCount());
+        policy.addRows(format.selectKeys(batch));
         input = null;
         if (singleRowGroups.length == 0) {
             singleRowGroups = new long[context.getBatchSize()];

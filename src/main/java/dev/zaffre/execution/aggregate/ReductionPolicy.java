@@ -2,8 +2,6 @@ package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
-import dev.zaffre.columnar.Vector;
-import java.util.stream.IntStream;
 
 /**
  * Decides whether a partial aggregation is effective. When a table is about to outgrow the cache, the share of recent rows that
@@ -11,22 +9,46 @@ import java.util.stream.IntStream;
  */
 final class ReductionPolicy {
     private static final int CACHED_GROUP_COUNT = 24 << 10;
+
+    /** Up to this size, a table costs less than exchanging the rows that it saves at {@link #MIN_MEDIUM_HIT_RATE}. */
+    private static final int MEDIUM_GROUP_COUNT = 384 << 10;
+
+    private static final double MIN_MEDIUM_HIT_RATE = 0.2;
     private static final double MIN_GROWTH_HIT_RATE = 0.3;
     private static final double MIN_GROUPING_HIT_RATE = 0.1;
     private static final double MIN_HIT_RATE_RISE = 1.5;
     /** The rows that pass through before grouping is tried again, for each group that was not worth it. */
     private static final int PASS_THROUGH_FACTOR = 16;
 
-    private static final int MIN_ASCENDING_ROW_COUNT = 64;
+    private static final int ASCENDING_SAMPLE_STRIDE = 64;
 
+    private final int minGroupCount;
     private long totalRowCount;
     private long windowStartRowCount;
     private int windowStartGroupCount;
     private double previousHitRate;
     private long passThroughEndRowCount;
 
-    void addRows(int rowCount) {
-        totalRowCount += rowCount;
+    /** Whether the table has one integer key that has risen from batch to batch, so that its groups are unlikely to recur. */
+    private boolean isAscending;
+
+    private long lastKey;
+
+    /**
+     * An aggregation that {@code combinesStreams} sees each key once in each stream, so its hit rate says nothing until
+     * several streams have arrived.
+     */
+    ReductionPolicy(boolean combinesStreams) {
+        minGroupCount = combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT;
+    }
+
+    void addRows(Batch keys) {
+        totalRowCount += keys.rowCount();
+        isAscending &= keys.columns().size() == 1 && keys.getColumn(0).getLayout() == Layout.LONG;
+        for (int row = 0; isAscending && row < keys.rowCount(); row += ASCENDING_SAMPLE_STRIDE) {
+            isAscending = lastKey <= keys.getColumn(0).getLong(row);
+            lastKey = keys.getColumn(0).getLong(row);
+        }
     }
 
     boolean shouldPassThrough() {
@@ -37,10 +59,12 @@ final class ReductionPolicy {
     void startTable() {
         windowStartRowCount = totalRowCount;
         windowStartGroupCount = 0;
+        isAscending = true;
+        lastKey = Long.MIN_VALUE;
     }
 
     /** Returns whether the table may grow its index. If not, the caller flushes it. */
-    boolean decideGrowth(int groupCount, Batch nextKeys) {
+    boolean decideGrowth(int groupCount) {
         long windowRowCount = Math.max(1, totalRowCount - windowStartRowCount);
         double hitRate = 1 - (double) (groupCount - windowStartGroupCount) / windowRowCount;
         windowStartRowCount = totalRowCount;
@@ -49,23 +73,13 @@ final class ReductionPolicy {
         // Their hit rate doubles with the table, whereas that of a few busy keys among rare ones hardly rises.
         boolean expectsRepeats = groupCount < hitRate * totalRowCount && hitRate >= MIN_HIT_RATE_RISE * previousHitRate;
         previousHitRate = hitRate;
-        if (groupCount < CACHED_GROUP_COUNT
-                || ((hitRate >= MIN_GROWTH_HIT_RATE || expectsRepeats) && !isAscending(nextKeys))) {
+        double minHitRate = groupCount < MEDIUM_GROUP_COUNT ? MIN_MEDIUM_HIT_RATE : MIN_GROWTH_HIT_RATE;
+        if (groupCount < minGroupCount || ((hitRate >= minHitRate || expectsRepeats) && !isAscending)) {
             return true;
         }
         if (hitRate < MIN_GROUPING_HIT_RATE) {
             passThroughEndRowCount = totalRowCount + (long) PASS_THROUGH_FACTOR * groupCount;
         }
         return false;
-    }
-
-    /** Returns whether there is one integer key and it only rises, so that the groups in the table are unlikely to recur. */
-    private static boolean isAscending(Batch keys) {
-        Vector key = keys.getColumn(0);
-        int lastRow = keys.rowCount() - 1;
-        if (keys.columns().size() > 1 || key.getLayout() != Layout.LONG || lastRow < MIN_ASCENDING_ROW_COUNT) {
-            return false;
-        }
-        return IntStream.range(0, lastRow).allMatch(row -> key.getLong(row) <= key.getLong(row + 1));
     }
 }

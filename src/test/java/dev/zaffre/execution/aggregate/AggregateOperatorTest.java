@@ -86,6 +86,16 @@ final class AggregateOperatorTest {
     }
 
     @Test
+    void aCombinerMergesStreamsOfDistinctKeys() {
+        List<List<Object>> rows = createRows(120_000, 60_000, "");
+        PlanNode.Aggregate combiner =
+                new PlanNode.Aggregate(new PlanNode.RemoteSource(List.of(), TYPES), KEYS, CALLS, true);
+        try (OperatorHarness harness = new OperatorHarness(4096)) {
+            assertAggregated(harness.run(createSource(TYPES, rows), new AggregateFactory(combiner)), rows);
+        }
+    }
+
+    @Test
     void partialAggregationOfFewKeysEmitsEachOnce() {
         try (OperatorHarness harness = new OperatorHarness(4096)) {
             List<List<Object>> rows = createRows(100_000, 20_000, "");
