@@ -57,11 +57,14 @@ public final class MemoryPool {
         usedBytes.addAndGet(byteCount);
     }
 
-    /** Returns the size of the block that holds {@code size} bytes and the padding. */
+    /** Returns the size of the block that holds {@code size} bytes and the padding, which alone adds no size class. */
     static long getBlockSize(long size) {
-        long paddedSize = size + Buffer.PADDING;
-        long step = Math.max(64, Long.highestOneBit(paddedSize) >> SIZE_CLASSES_PER_DOUBLING_LOG2);
-        return (paddedSize + step - 1) & -step;
+        return Math.min(roundUpToClass(size + Buffer.PADDING), roundUpToClass(size) + Buffer.PADDING);
+    }
+
+    private static long roundUpToClass(long size) {
+        long step = Math.max(64, Long.highestOneBit(size) >> SIZE_CLASSES_PER_DOUBLING_LOG2);
+        return (size + step - 1) & -step;
     }
 
     long allocateBlock(long blockSize) {

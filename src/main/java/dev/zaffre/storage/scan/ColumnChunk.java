@@ -2,6 +2,8 @@ package dev.zaffre.storage.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
+import dev.zaffre.columnar.CommonStep;
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Gather;
 import dev.zaffre.columnar.Layout;
@@ -10,6 +12,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.parquet.DecodedChunk;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,9 @@ final class ColumnChunk implements ColumnReader {
     private final long minimum;
     private final long maximum;
 
+    /** Unless it is 1, {@link #integers} holds {@code (value - minimum) / step}, in under 8 bytes. */
+    private final long step;
+
     /** Takes over the vector of {@code decoded}, whose buffers {@code memory} allocated. */
     ColumnChunk(DecodedChunk decoded, int rowCount, MemoryContext memory) {
         this.vector = decoded.vector();
@@ -33,14 +39,17 @@ final class ColumnChunk implements ColumnReader {
         maximum = decoded.maximum();
         if (vector.dictionary() == null && vector.getLayout() != Layout.LONG) {
             integers = null;
+            step = 1;
             return;
         }
-        int width = minimum > maximum ? 0 : NarrowIntegers.getWidth(minimum, maximum);
+        step = vector.nulls() == null && minimum < maximum ? divideValues(memory) : 1;
+        long low = toStoredValue(minimum, RoundingMode.UNNECESSARY);
+        int width = minimum > maximum ? 0 : NarrowIntegers.getWidth(low, toStoredValue(maximum, RoundingMode.FLOOR));
         if (width == Long.BYTES) {
             integers = new NarrowIntegers(vector.values(), width, 0);
         } else {
             Buffer offsets = memory.allocate((long) width * rowCount);
-            integers = NarrowIntegers.narrow(vector.values(), rowCount, minimum, width, offsets);
+            integers = NarrowIntegers.narrow(vector.values(), rowCount, low, width, offsets);
             memory.free(vector.values());
         }
     }
@@ -61,6 +70,7 @@ final class ColumnChunk implements ColumnReader {
         }
         Buffer values = scratch.prepareValues(count);
         integers.widen(firstRow, count, values);
+        restoreValues(values, count);
         Buffer nulls = vector.nulls();
         return new Vector(
                 vector.type(), values, nulls == null ? null : nulls.slice(firstRow, count), vector.dictionary());
@@ -76,6 +86,7 @@ final class ColumnChunk implements ColumnReader {
         }
         Buffer values = scratch.prepareValues(count);
         integers.gather(rows, count, values);
+        restoreValues(values, count);
         Buffer nulls = vector.nulls();
         if (nulls != null) {
             Buffer gatheredNulls = scratch.prepareNulls(count);
@@ -89,9 +100,11 @@ final class ColumnChunk implements ColumnReader {
     void retainRange(long first, long last, boolean negated, RowMask mask) {
         long low = Math.max(first, minimum);
         long high = Math.min(last, maximum);
-        boolean isDisjoint = low > high;
+        long storedLow = toStoredValue(low, RoundingMode.CEILING);
+        long storedHigh = toStoredValue(high, RoundingMode.FLOOR);
+        boolean isDisjoint = low > high || storedLow > storedHigh;
         if (!isDisjoint && (low > minimum || high < maximum)) {
-            requireNonNull(integers).retainRange(low, high, negated, rowCount, mask.getWords());
+            requireNonNull(integers).retainRange(storedLow, storedHigh, negated, rowCount, mask.getWords());
         } else if (isDisjoint != negated) {
             mask.removeAll();
             return;
@@ -103,6 +116,32 @@ final class ColumnChunk implements ColumnReader {
         Buffer nulls = vector.nulls();
         if (nulls != null) {
             new NarrowIntegers(nulls, 1, 0).retainRange(0, 0, false, rowCount, mask.getWords());
+        }
+    }
+
+    /** Replaces the values by their quotients if that narrows them, and returns the step, or else 1. */
+    private long divideValues(MemoryContext memory) {
+        long span = maximum - minimum;
+        long candidate = CommonStep.guessStep(vector.values(), rowCount, minimum, span);
+        if (NarrowIntegers.getWidth(0, span / candidate) == NarrowIntegers.getWidth(0, span)) {
+            return 1;
+        }
+        Buffer quotients = memory.allocate(8L * rowCount);
+        boolean isExact = CommonStep.tryDivide(vector.values(), rowCount, minimum, span, candidate, quotients);
+        if (isExact) {
+            quotients.copyTo(0, vector.values(), 0, quotients.size());
+        }
+        memory.free(quotients);
+        return isExact ? candidate : 1;
+    }
+
+    private long toStoredValue(long value, RoundingMode rounding) {
+        return step == 1 ? value : LongMath.divide(value - minimum, step, rounding);
+    }
+
+    private void restoreValues(Buffer storedValues, int count) {
+        if (step != 1) {
+            CommonStep.scaleQuotients(storedValues, count, minimum, step);
         }
     }
 }

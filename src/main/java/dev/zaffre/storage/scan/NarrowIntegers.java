@@ -16,7 +16,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Integers in a frame of reference: each is {@code base} plus a signed offset of {@code width} bytes, which is 0, 1, 2,
- * 4 or 8. The SIMD kernels work in whole registers, and so use the padding of the buffers.
+ * or 4 to 8. The SIMD kernels work in whole registers, and so use the padding of the buffers.
  */
 record NarrowIntegers(Buffer offsets, int width, long base) {
     private static final MemorySegment MEMORY = NativeMemory.ALL;
@@ -28,20 +28,21 @@ record NarrowIntegers(Buffer offsets, int width, long base) {
     private static final VectorSpecies<Short> WIDENED_SHORTS = SHORTS.withShape(getShapeForLongLanes(Short.SIZE));
     private static final VectorSpecies<Integer> WIDENED_INTS = INTS.withShape(getShapeForLongLanes(Integer.SIZE));
 
-    /** Returns the fewest bytes that hold the difference between two bounds. */
+    /** Returns the fewest bytes that hold the difference between two bounds. Three would lose the SIMD kernels for one byte. */
     static int getWidth(long minimum, long maximum) {
-        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
-        return bitCount == 0 ? 0 : bitCount <= 8 ? 1 : bitCount <= 16 ? 2 : bitCount <= 32 ? 4 : 8;
+        int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum), Byte.SIZE);
+        return width == 3 ? Integer.BYTES : width;
     }
 
     /** Stores {@code count} of {@code values}, none below {@code minimum}, in a {@code width} below 8. */
     static NarrowIntegers narrow(Buffer values, int count, long minimum, int width, Buffer offsets) {
         long base = width == 0 ? minimum : minimum + (1L << (8 * width - 1));
         switch (width) {
+            case 0 -> {}
             case 1 -> narrowToBytes(values, count, base, offsets);
             case 2 -> narrowToShorts(values, count, base, offsets);
             case 4 -> narrowToInts(values, count, base, offsets);
-            default -> {}
+            default -> narrowToWords(values, count, base, width, offsets.address());
         }
         return new NarrowIntegers(offsets, width, base);
     }
@@ -55,7 +56,8 @@ record NarrowIntegers(Buffer offsets, int width, long base) {
             case 0 -> fillLongs(base, count, targetAddress);
             case 1 -> widenBytes(source, base, count, targetAddress);
             case 2 -> widenShorts(source, base, count, targetAddress);
-            default -> widenInts(source, base, count, targetAddress);
+            case 4 -> widenInts(source, base, count, targetAddress);
+            default -> widenWords(source, width, base, count, target);
         }
     }
 
@@ -65,7 +67,8 @@ record NarrowIntegers(Buffer offsets, int width, long base) {
             case 0 -> widen(0, count, target);
             case 1 -> gatherBytes(offsets, base, rows, count, target);
             case 2 -> gatherShorts(offsets, base, rows, count, target);
-            default -> gatherInts(offsets, base, rows, count, target);
+            case 4 -> gatherInts(offsets, base, rows, count, target);
+            default -> gatherWords(offsets.address(), width, base, rows, count, target);
         }
     }
 
@@ -83,22 +86,19 @@ record NarrowIntegers(Buffer offsets, int width, long base) {
             case 1 -> retainBytes(address, (byte) low, (byte) span, inversion, mask, wordCount);
             case 2 -> retainShorts(address, (short) low, (short) span, inversion, mask, wordCount);
             case 4 -> retainInts(address, (int) low, (int) span, inversion, mask, wordCount);
-            default -> retainLongs(address, low, span, inversion, mask, wordCount);
+            case 8 -> retainLongs(address, low, span, inversion, mask, wordCount);
+            default -> retainWords(low, span, inversion, mask, wordCount);
         }
         for (int row = wordCount * Long.SIZE; row < rowCount; row++) {
-            if ((Long.compareUnsigned(getOffset(row) - low, span) <= 0) == negated) {
+            if ((Long.compareUnsigned(readOffset(address, width, row) - low, span) <= 0) == negated) {
                 mask[wordCount] &= ~(1L << row);
             }
         }
     }
 
-    private long getOffset(int row) {
-        return switch (width) {
-            case 1 -> offsets.getByte(row);
-            case 2 -> offsets.getShort(row);
-            case 4 -> offsets.getInt(row);
-            default -> offsets.getLong(row);
-        };
+    private static long readOffset(long source, int width, int row) {
+        int spareBitCount = Long.SIZE - Byte.SIZE * width;
+        return NativeMemory.getLong(source + (long) width * row) << spareBitCount >> spareBitCount;
     }
 
     /** Returns the smallest shape that has a lane of {@code laneBitCount} for each lane of a long vector. */
@@ -121,6 +121,12 @@ record NarrowIntegers(Buffer offsets, int width, long base) {
     private static void narrowToInts(Buffer values, int count, long base, Buffer offsets) {
         for (int row = 0; row < count; row++) {
             offsets.setInt(row, (int) (values.getLong(row) - base));
+        }
+    }
+
+    private static void narrowToWords(Buffer values, int count, long base, long width, long target) {
+        for (int row = 0; row < count; row++) {
+            NativeMemory.setLong(target + width * row, values.getLong(row) - base);
         }
     }
 
@@ -158,6 +164,12 @@ record NarrowIntegers(Buffer offsets, int width, long base) {
         }
     }
 
+    private static void widenWords(long source, int width, long base, int count, Buffer target) {
+        for (int row = 0; row < count; row++) {
+            target.setLong(row, base + readOffset(source, width, row));
+        }
+    }
+
     private static void gatherBytes(Buffer offsets, long base, int[] rows, int count, Buffer target) {
         for (int index = 0; index < count; index++) {
             target.setLong(index, base + offsets.getByte(rows[index]));
@@ -173,6 +185,24 @@ record NarrowIntegers(Buffer offsets, int width, long base) {
     private static void gatherInts(Buffer offsets, long base, int[] rows, int count, Buffer target) {
         for (int index = 0; index < count; index++) {
             target.setLong(index, base + offsets.getInt(rows[index]));
+        }
+    }
+
+    private static void gatherWords(long source, int width, long base, int[] rows, int count, Buffer target) {
+        for (int index = 0; index < count; index++) {
+            target.setLong(index, base + readOffset(source, width, rows[index]));
+        }
+    }
+
+    private void retainWords(long low, long span, long inversion, long[] mask, int wordCount) {
+        for (int word = 0; word < wordCount; word++) {
+            long source = offsets.address() + (long) Long.SIZE * width * word;
+            long outsideBits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane++) {
+                long distance = readOffset(source, width, lane) - low;
+                outsideBits |= ((distance | (span - distance)) >>> 63) << lane;
+            }
+            mask[word] &= ~outsideBits ^ inversion;
         }
     }
 
