@@ -124,5 +124,24 @@ public enum ScalarFunction {
     /** (result of POWER_SUMS, DOUBLE count of the values): the sum of their squared deviations from the mean. */
     SQUARED_DEVIATION_SUM,
     /** (error code literal, message literal): fails if any row evaluates it. */
-    RAISE
+    RAISE;
+
+    /** Returns whether this is one of the six comparisons that are NULL if an operand is. */
+    public boolean isComparison() {
+        return switch (this) {
+            case EQUAL, NOT_EQUAL, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns the comparison that has the same result for swapped operands; any other function is returned unchanged. */
+    public ScalarFunction swapOperands() {
+        return switch (this) {
+            case LESS_THAN -> GREATER_THAN;
+            case LESS_THAN_OR_EQUAL -> GREATER_THAN_OR_EQUAL;
+            case GREATER_THAN -> LESS_THAN;
+            case GREATER_THAN_OR_EQUAL -> LESS_THAN_OR_EQUAL;
+            default -> this;
+        };
+    }
 }

@@ -57,6 +57,7 @@ class ExpectedValueTest {
             strings = {
                 "SELECT abs(var_pop(1e11 + n % 2) - 0.25) < 1e-8 FROM numbers",
                 "SELECT abs(stddev_pop(1700000000000 + n % 2 * 6) - 3) < 1e-6 FROM numbers",
+                "SELECT var_pop((999999999999 - a.n % 2)::decimal(12, 0)) = 0.25 FROM numbers a, numbers b WHERE b.n < 300",
                 "SELECT stddev(0.1::float8 + n * 0) = 0 FROM numbers",
                 "SELECT variance(root) IS NULL FROM numbers WHERE n = 1",
                 "SELECT variance(CASE WHEN n = 9 THEN 'Infinity' ELSE root END) = 'NaN' FROM numbers",

@@ -3,7 +3,6 @@ package dev.zaffre.execution.expression;
 import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
-import dev.zaffre.execution.expression.function.ComparisonKernel;
 import dev.zaffre.execution.expression.function.Invocation;
 import dev.zaffre.execution.expression.function.Kernel;
 import dev.zaffre.memory.Buffer;
@@ -26,7 +25,7 @@ public record LongRange(Expression operand, long minimum, long maximum, boolean 
 
     /** Returns the range if {@code expression} compares a LONG operand with a literal that is not NULL. */
     public static @Nullable LongRange fromComparison(Expression expression) {
-        if (!(expression instanceof Call call) || !ComparisonKernel.isComparison(call.function())) {
+        if (!(expression instanceof Call call) || !call.function().isComparison()) {
             return null;
         }
         boolean isReversed = call.arguments().getFirst() instanceof Literal;

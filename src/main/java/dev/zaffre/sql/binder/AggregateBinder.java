@@ -200,7 +200,7 @@ final class AggregateBinder {
                 Types.isExact(type) && Types.countIntegerDigits(type) + type.scale() <= MAX_EXACT_VARIANCE_DIGITS;
         Input argument = number.map(
                 value -> cast(value, isExact ? Type.decimal(MAX_EXACT_VARIANCE_DIGITS, type.scale()) : Type.DOUBLE));
-        Expression divisor = Operators.bind("-", List.of(argument.count(), toLiteral(name.endsWith("_pop") ? 0 : 1)));
+        Expression divisor = subtract(argument.count(), toLiteral(name.endsWith("_pop") ? 0 : 1));
         Expression variance = Operators.bind(
                 "/", List.of(isExact ? sumExactDeviations(argument) : sumApproximateDeviations(argument), divisor));
         return choose(
@@ -208,12 +208,20 @@ final class AggregateBinder {
                 name.startsWith("stddev") ? Functions.bind("sqrt", List.of(variance)) : variance);
     }
 
-    /** Returns the sum of the squared deviations from the mean, as a DOUBLE. */
+    /**
+     * Returns the sum of the squared deviations from the mean, as a DOUBLE. They are summed exactly around the rounded mean,
+     * because the square of the sum would overflow for large inputs.
+     */
     private static Expression sumExactDeviations(Input argument) {
+        Expression sum = argument.sum();
+        Expression roundedMean = call(ScalarFunction.DIVIDE, argument.value.type(), sum, argument.count());
+        Expression remainder = subtract(sum, multiply(roundedMean, argument.count()));
         Expression squareSum = argument.map(value -> multiply(value, value)).sum();
-        Expression spread = Operators.bind(
-                "-", List.of(multiply(argument.count(), squareSum), multiply(argument.sum(), argument.sum())));
-        return Operators.bind("/", List.of(cast(spread, Type.DOUBLE), argument.count()));
+        Expression deviations =
+                subtract(squareSum, multiply(roundedMean, Operators.bind("+", List.of(sum, remainder))));
+        Expression correction =
+                Operators.bind("/", List.of(cast(multiply(remainder, remainder), Type.DOUBLE), argument.count()));
+        return subtract(deviations, correction);
     }
 
     /** As {@link #sumExactDeviations}, and exactly 0 for equal finite values. */
@@ -228,6 +236,10 @@ final class AggregateBinder {
                         Type.DOUBLE,
                         argument.sumPowers(),
                         cast(argument.count(), Type.DOUBLE)));
+    }
+
+    private static Expression subtract(Expression left, Expression right) {
+        return Operators.bind("-", List.of(left, right));
     }
 
     private static Expression multiply(Expression left, Expression right) {

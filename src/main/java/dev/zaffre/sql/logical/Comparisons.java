@@ -42,14 +42,10 @@ public final class Comparisons {
 
     private Comparisons() {}
 
-    public static boolean isComparison(ScalarFunction function) {
-        return OPERATORS.contains(function);
-    }
-
     /** Returns the column that {@code predicate} compares with literals; absent if it has another form. */
     public static @Nullable ColumnReference findComparedColumn(Expression predicate) {
         return predicate instanceof Call call
-                        && (isComparison(call.function()) || call.function() == ScalarFunction.IN)
+                        && (call.function().isComparison() || call.function() == ScalarFunction.IN)
                         && call.arguments().getFirst() instanceof ColumnReference column
                         && call.arguments().getLast() instanceof Literal
                 ? column
@@ -76,7 +72,7 @@ public final class Comparisons {
         Expression left = comparison.arguments().getFirst();
         Expression right = comparison.arguments().getLast();
         if (left instanceof Literal) {
-            return test(swapOperands(operator), right, left);
+            return test(operator.swapOperands(), right, left);
         }
         if (!(right instanceof Literal literal)) {
             return comparison;
@@ -148,16 +144,6 @@ public final class Comparisons {
                         and(List.of(test(GREATER_THAN_OR_EQUAL, time, ceiling), test(LESS_THAN, time, end)));
                 yield operator == EQUAL ? inRange : not(inRange);
             }
-        };
-    }
-
-    private static ScalarFunction swapOperands(ScalarFunction operator) {
-        return switch (operator) {
-            case LESS_THAN -> GREATER_THAN;
-            case LESS_THAN_OR_EQUAL -> GREATER_THAN_OR_EQUAL;
-            case GREATER_THAN -> LESS_THAN;
-            case GREATER_THAN_OR_EQUAL -> LESS_THAN_OR_EQUAL;
-            default -> operator;
         };
     }
 }

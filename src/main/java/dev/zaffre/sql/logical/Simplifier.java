@@ -47,7 +47,7 @@ final class Simplifier {
         if (call.function() == ScalarFunction.NOT && call.arguments().getFirst() instanceof Call operand) {
             return negate(operand);
         }
-        return Comparisons.isComparison(call.function()) ? Comparisons.normalize(call) : call;
+        return call.function().isComparison() ? Comparisons.normalize(call) : call;
     }
 
     /** Evaluates a constant call. One that fails stays, so that it fails only if a row evaluates it. */
@@ -68,7 +68,7 @@ final class Simplifier {
             case IS_NULL -> test(ScalarFunction.IS_NOT_NULL, arguments.getFirst());
             case IS_NOT_NULL -> test(ScalarFunction.IS_NULL, arguments.getFirst());
             default ->
-                Comparisons.isComparison(operand.function())
+                operand.function().isComparison()
                         ? new Call(Comparisons.negate(operand.function()), arguments, Type.BOOLEAN)
                         : new Call(ScalarFunction.NOT, List.of(operand), Type.BOOLEAN);
         };

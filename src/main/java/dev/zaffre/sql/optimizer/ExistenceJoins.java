@@ -9,7 +9,6 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.logical.ColumnRegistry;
-import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
@@ -55,7 +54,7 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
                 conditions, condition -> reads(condition, rightIds) && JoinKey.match(condition, rightIds) == null);
         if (residual.size() != 1
                 || !(residual.getFirst() instanceof Call comparison)
-                || !Comparisons.isComparison(comparison.function())) {
+                || !comparison.function().isComparison()) {
             return null;
         }
         List<Expression> operands = comparison.arguments();

@@ -54,7 +54,7 @@ public final class SplitPruner {
             }
             candidates.and(union);
         } else if (arguments.size() == 2 && arguments.getFirst() instanceof Literal && function != ScalarFunction.IN) {
-            pruneByColumn(swapOperands(function), arguments.reversed(), columns, candidates);
+            pruneByColumn(function.swapOperands(), arguments.reversed(), columns, candidates);
         } else if (!arguments.isEmpty()) {
             pruneByColumn(function, arguments, columns, candidates);
         }
@@ -102,16 +102,6 @@ public final class SplitPruner {
                 .mapToInt(zones::findRank)
                 .sorted()
                 .toArray();
-    }
-
-    private static ScalarFunction swapOperands(ScalarFunction function) {
-        return switch (function) {
-            case LESS_THAN -> ScalarFunction.GREATER_THAN;
-            case LESS_THAN_OR_EQUAL -> ScalarFunction.GREATER_THAN_OR_EQUAL;
-            case GREATER_THAN -> ScalarFunction.LESS_THAN;
-            case GREATER_THAN_OR_EQUAL -> ScalarFunction.LESS_THAN_OR_EQUAL;
-            default -> function;
-        };
     }
 
     private ZoneMap createZoneMap(Column column) {

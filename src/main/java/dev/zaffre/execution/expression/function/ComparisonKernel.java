@@ -30,10 +30,6 @@ public final class ComparisonKernel implements Kernel {
         rightExponent = Math.max(0, leftType.scale() - rightType.scale());
     }
 
-    public static boolean isComparison(ScalarFunction function) {
-        return getOutcomeMask(function) != 0;
-    }
-
     private static int getOutcomeMask(ScalarFunction function) {
         return switch (function) {
             case EQUAL -> EQUAL;
@@ -42,7 +38,7 @@ public final class ComparisonKernel implements Kernel {
             case LESS_THAN_OR_EQUAL -> LESS | EQUAL;
             case GREATER_THAN -> GREATER;
             case GREATER_THAN_OR_EQUAL -> GREATER | EQUAL;
-            default -> 0;
+            default -> throw new IllegalArgumentException(function + " is not a comparison");
         };
     }
 
