@@ -96,6 +96,10 @@ public final class BatchEncoder {
         NativeMemory.setByte(flagsAddress, (byte) (hasNulls ? FrameFormat.HAS_NULLS : 0));
         Vector source = hasNulls ? column : new Vector(column.type(), column.values(), null, column.dictionary());
         address += hasNulls ? FrameFormat.getBitmapSize(rowCount) : 0;
+        if (source.dictionary() != null) {
+            Buffer codes = new Buffer(extractWords(source, 0, rowCount), 8L * rowCount);
+            source = new Vector(source.type(), codes, null, source.dictionary());
+        }
         if (source.getLayout() == Layout.STRING) {
             return stringEncoder.encode(source, rowCount, flagsAddress, address);
         }

@@ -1,22 +1,24 @@
 package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.execution.rows.RowPages;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.memory.NativeMemory;
+import java.util.Arrays;
 
-/** The rows of groups. A group has an address, and an unsigned 32-bit id: its page and its word within that page. */
+/** The rows of groups, which are numbered from 0. They are allocated and cleared in blocks, and never move. */
 final class GroupRows {
-    /** Ids suffice for rows of twice this size, which leaves room for partly filled pages. */
-    static final long MAX_BYTE_COUNT = 16L << 30;
-
-    private static final int WORD_INDEX_BITS = RowPages.MAX_PAGE_SIZE_LOG2 - 3;
+    private static final int MAX_BLOCK_SIZE = 16 << 10;
 
     private final RowPages pages;
     private final int rowSize;
+    private final int blockRowCountLog2;
+    private long[] blockAddresses = new long[8];
+    private int blockCount;
     private int groupCount;
 
     GroupRows(int rowSize, MemoryContext memory) {
         this.rowSize = rowSize;
+        blockRowCountLog2 = 31 - Integer.numberOfLeadingZeros(Math.max(1, MAX_BLOCK_SIZE / rowSize));
         pages = new RowPages(memory);
     }
 
@@ -24,54 +26,48 @@ final class GroupRows {
         return groupCount;
     }
 
-    /** Adds a row of zeros, and returns its address. */
-    long createGroup() {
-        long address = pages.allocate(rowSize);
-        for (int offset = 0; offset < rowSize; offset += 32) {
-            NativeMemory.setLong(address + offset, 0);
-            NativeMemory.setLong(address + offset + 8, 0);
-            NativeMemory.setLong(address + offset + 16, 0);
-            NativeMemory.setLong(address + offset + 24, 0);
+    /** Adds {@code count} rows of zeros. */
+    void createGroups(int count) {
+        groupCount += count;
+        while (blockCount << blockRowCountLog2 < groupCount) {
+            if (blockCount == blockAddresses.length) {
+                blockAddresses = Arrays.copyOf(blockAddresses, 2 * blockCount);
+            }
+            int blockSize = rowSize << blockRowCountLog2;
+            Buffer block = new Buffer(pages.allocate(blockSize), blockSize);
+            block.fill((byte) 0);
+            blockAddresses[blockCount++] = block.address();
         }
-        groupCount++;
-        return address;
-    }
-
-    /** Returns the id of the group that was created last, given its address. */
-    int getNewestId(long address) {
-        int pageIndex = pages.getPageCount() - 1;
-        return pageIndex << WORD_INDEX_BITS | (int) (address - pages.getStartAddress(pageIndex)) >>> 3;
     }
 
     long getAddress(int id) {
-        return pages.getStartAddress(id >>> WORD_INDEX_BITS) + 8L * (id & ((1 << WORD_INDEX_BITS) - 1));
+        return blockAddresses[id >>> blockRowCountLog2] + (long) rowSize * (id & ((1 << blockRowCountLog2) - 1));
+    }
+
+    /** Replaces the ids from {@code start} to {@code end} by addresses. */
+    void locateGroups(long[] groups, int start, int end) {
+        for (int index = start; index < end; index++) {
+            groups[index] = getAddress((int) groups[index]);
+        }
     }
 
     /** Returns the groups in the order of their creation. */
     GroupIterator createIterator() {
         return new GroupIterator() {
-            private int remainingCount = groupCount;
-            private int pageIndex = -1;
-            private long address;
-            private long endAddress;
+            private int nextId;
 
             @Override
             public boolean hasNext() {
-                return remainingCount > 0;
+                return nextId < groupCount;
             }
 
             @Override
             public int next(long[] groups, int maxCount) {
-                int count = Math.min(maxCount, remainingCount);
+                int count = Math.min(maxCount, groupCount - nextId);
                 for (int index = 0; index < count; index++) {
-                    if (address == endAddress) {
-                        address = pages.getStartAddress(++pageIndex);
-                        endAddress = pages.getEndAddress(pageIndex);
-                    }
-                    groups[index] = address;
-                    address += rowSize;
+                    groups[index] = getAddress(nextId + index);
                 }
-                remainingCount -= count;
+                nextId += count;
                 return count;
             }
         };

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of an aggregation that are in memory. A batch is added in passes, so that cache misses overlap: hash the
- * keys, probe the index, store the keys of new groups, verify the keys of all, and run one loop for each aggregate.
+ * keys, probe the index, store the keys of new groups, verify those of the others, and run one loop for each aggregate.
  */
 final class GroupTable implements AutoCloseable {
     /** A smaller table stays in the cache, so that prefetching would only add passes. */
@@ -41,6 +41,8 @@ final class GroupTable implements AutoCloseable {
     private final int[] entries;
     private final int[] missedRows;
     private final int[] newRows;
+    private final int[] foundRows;
+    private final long[] foundGroups;
     private final boolean[] mismatches;
 
     /** Absent from the first batch on that the direct index has entries for, but that it cannot add. */
@@ -65,9 +67,12 @@ final class GroupTable implements AutoCloseable {
         entries = new int[batchSize];
         missedRows = new int[batchSize];
         newRows = new int[batchSize];
+        foundRows = new int[batchSize];
+        foundGroups = new long[batchSize];
         mismatches = new boolean[batchSize];
         if (keyIndexes.length == 0) {
-            Arrays.fill(groups, rows.createGroup());
+            rows.createGroups(1);
+            Arrays.fill(groups, rows.getAddress(0));
         }
     }
 
@@ -86,7 +91,6 @@ final class GroupTable implements AutoCloseable {
             return false;
         }
         return getGroupCount() >= HashIndex.MAX_GROUP_COUNT
-                || memory.getUsedBytes() >= GroupRows.MAX_BYTE_COUNT
                 || !memory.canGrow(hashIndex.getGrowthByteCount(batch.rowCount()));
     }
 
@@ -113,12 +117,17 @@ final class GroupTable implements AutoCloseable {
     /** Returns a source of every group, of which there is at least one. It closes the table after the last. */
     SpillableOutput createOutput(List<ScratchVector> columns, SpillFile file) {
         return new SpillableOutput(
-                createCursor(rows.createIterator()), memory.getUsedBytes(), this::close, columns, groups.length, file);
+                createCursor(rows.createIterator(), false),
+                memory.getUsedBytes(),
+                this::close,
+                columns,
+                groups.length,
+                file);
     }
 
     /** Returns the groups of one of {@code 1 << partitionBits} hash partitions, of which there are at most 64. */
     RowCursor createPartitionCursor(int partition, int partitionBits) {
-        return createCursor(hashIndex.createPartitionIterator(partition, partitionBits));
+        return createCursor(hashIndex.createPartitionIterator(partition, partitionBits), true);
     }
 
     @Override
@@ -126,7 +135,7 @@ final class GroupTable implements AutoCloseable {
         memory.close();
     }
 
-    private RowCursor createCursor(GroupIterator iterator) {
+    private RowCursor createCursor(GroupIterator iterator, boolean isRandomOrder) {
         flushTotals();
         return new RowCursor() {
             @Override
@@ -137,7 +146,9 @@ final class GroupTable implements AutoCloseable {
             @Override
             public Batch read(List<ScratchVector> columns, int maxRowCount) {
                 int count = iterator.next(groups, maxRowCount);
-                prefetchGroups(groups, count);
+                if (isRandomOrder && needsPrefetch()) {
+                    prefetchGroups(groups, count);
+                }
                 return format.read(groups, count, columns);
             }
         };
@@ -183,32 +194,33 @@ final class GroupTable implements AutoCloseable {
         if (needsPrefetch()) {
             hashIndex.prefetch(hashes, rowCount, target);
         }
-        probe(0, rowCount, 0, target);
-        prefetchGroups(target, rowCount);
-        if (!markMismatches(0, rowCount, target)) {
+        if (!probe(0, rowCount, 0, target)) {
             return;
         }
         for (int row = 0; row < rowCount; row++) {
             for (int skippedCount = 1; mismatches[row]; skippedCount++) {
                 mismatches[row] = false;
                 probe(row, row + 1, skippedCount, target);
-                markMismatches(row, row + 1, target);
             }
         }
     }
 
-    private void probe(int start, int end, int skippedCount, long[] target) {
-        int newCount = hashIndex.probe(hashes, start, end, skippedCount, target, newRows);
+    /** Also marks the rows whose group has the right tag but another key, and returns whether there are any. */
+    private boolean probe(int start, int end, int skippedCount, long[] target) {
+        int newCount = hashIndex.probe(hashes, start, end, skippedCount, target, newRows, foundRows);
         for (KeyColumn keyColumn : format.getKeyColumns()) {
             keyColumn.store(newRows, newCount, target, stringPages);
         }
-    }
-
-    /** Marks the rows whose group has the right tag but another key, and returns whether there are any. */
-    private boolean markMismatches(int start, int end, long[] target) {
+        int foundCount = end - start - newCount;
+        if (needsPrefetch()) {
+            for (int index = 0; index < foundCount; index++) {
+                foundGroups[index] = target[foundRows[index]];
+            }
+            prefetchGroups(foundGroups, foundCount);
+        }
         boolean hasMismatch = false;
         for (KeyColumn keyColumn : format.getKeyColumns()) {
-            hasMismatch |= keyColumn.markMismatches(start, end, target, mismatches);
+            hasMismatch |= keyColumn.markMismatches(foundRows, foundCount, target, mismatches);
         }
         return hasMismatch;
     }
@@ -218,9 +230,6 @@ final class GroupTable implements AutoCloseable {
     }
 
     private void prefetchGroups(long[] addresses, int count) {
-        if (!needsPrefetch()) {
-            return;
-        }
         prefetcher.prefetchRows(addresses, count, format.getRowSize());
         for (KeyColumn keyColumn : format.getKeyColumns()) {
             if (keyColumn.hasCopiedStrings()) {

@@ -2,16 +2,21 @@ package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
 
 /**
- * Maps hashes to groups by open addressing, at most half full. A slot is 0, or a tag, which is the high half of a hash,
- * followed by a group id. The high bits of the tag choose the slot, so growing the index and reading one hash partition
- * are sequential and need no keys.
+ * Maps hashes to groups by open addressing over cache lines, with at most four groups for each line. A line has seven
+ * slots, which fill in order, and a word with a fingerprint byte for each, so that a search needs no unpredictable branch.
+ * A slot is 0, or a tag, which is the high half of a hash, followed by a group id. The high bits of the tag choose the
+ * line, so growing the index and reading one hash partition are sequential and need no keys.
  */
 final class HashIndex {
     static final int MAX_GROUP_COUNT = 1 << 29;
 
     private static final int LINE_SLOT_COUNT = 8;
+    /** The slot of a line that holds the fingerprints. Its last byte, which belongs to no slot, is always 0. */
+    private static final int FINGERPRINTS_INDEX = 7;
+
     private static final int MIN_SLOT_COUNT = 64 * LINE_SLOT_COUNT;
     /** Below this size the index quadruples, since rehashing costs more than the memory. */
     private static final int SMALL_SLOT_COUNT = 1 << 15;
@@ -19,6 +24,8 @@ final class HashIndex {
     private static final int STEP_SLOT_COUNT = 1 << 17;
     private static final long TAG_MASK = 0xFFFF_FFFF_0000_0000L;
     private static final long OCCUPIED_BIT = 1L << 32;
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
 
     private final GroupRows rows;
     private final MemoryContext memory;
@@ -74,33 +81,36 @@ final class HashIndex {
 
     /**
      * Stores in {@code groups} the first group with the tag of each row from {@code start} to {@code end}, not counting
-     * {@code skippedCount} such groups. A row that has none gets a new group, and is stored in {@code newRows}.
+     * {@code skippedCount} such groups. A row that has none gets a new group and is listed in {@code newRows}; the others
+     * are listed in {@code foundRows}.
      *
      * @return the number of new groups
      */
-    int probe(long[] hashes, int start, int end, int skippedCount, long[] groups, int[] newRows) {
-        Buffer table = slots;
-        int shift = getShift(table);
-        long mask = getSlotCount(table) - 1;
+    int probe(long[] hashes, int start, int end, int skippedCount, long[] groups, int[] newRows, int[] foundRows) {
+        long table = slots.address();
+        int shift = getShift(slots) - 3;
+        long lineMask = slots.size() - 8 * LINE_SLOT_COUNT;
+        int firstNewId = rows.getGroupCount();
         int newCount = 0;
         for (int row = start; row < end; row++) {
             long tag = (hashes[row] & TAG_MASK) | OCCUPIED_BIT;
-            long firstIndex = tag >>> shift;
-            long index = firstIndex;
-            long slot = table.getLong(index);
-            int remainingSkips = skippedCount;
-            while (slot != 0 && ((slot & TAG_MASK) != tag || remainingSkips-- > 0)) {
-                index = getNextIndex(index, firstIndex) & mask;
-                slot = table.getLong(index);
+            long line = table + ((tag >>> shift) & lineMask);
+            long address = locateCandidate(line, findCandidates(line, tag));
+            long slot = NativeMemory.getLong(address);
+            if (skippedCount > 0 || isFingerprintsAddress(address) || hasOtherTag(slot, tag)) {
+                address = searchLines(table, lineMask, line - table, tag, skippedCount);
+                slot = NativeMemory.getLong(address);
             }
-            if (slot != 0) {
-                groups[row] = rows.getAddress((int) slot);
-            } else {
-                groups[row] = rows.createGroup();
-                table.setLong(index, tag | Integer.toUnsignedLong(rows.getNewestId(groups[row])));
-                newRows[newCount++] = row;
-            }
+            long newMask = ((slot >>> 32) & 1) - 1;
+            slot |= (tag | (firstNewId + newCount)) & newMask;
+            storeSlot(address, slot);
+            groups[row] = slot;
+            newRows[newCount] = row;
+            foundRows[row - start - newCount] = row;
+            newCount -= (int) newMask;
         }
+        rows.createGroups(newCount);
+        rows.locateGroups(groups, start, end);
         return newCount;
     }
 
@@ -109,10 +119,51 @@ final class HashIndex {
         return new PartitionIterator(partition, partitionBits);
     }
 
-    /** Probes all slots of a cache line cyclically before the next line, which has not been prefetched. */
-    private static long getNextIndex(long index, long firstIndex) {
-        long nextIndex = (index & -LINE_SLOT_COUNT) | ((index + 1) & (LINE_SLOT_COUNT - 1));
-        return ((nextIndex ^ firstIndex) & (LINE_SLOT_COUNT - 1)) == 0 ? nextIndex + LINE_SLOT_COUNT : nextIndex;
+    /** Returns the address of the slot with {@code tag} after {@code skippedCount} others, or else of the first free one. */
+    private static long searchLines(long table, long lineMask, long firstLineOffset, long tag, int skippedCount) {
+        for (long lineOffset = firstLineOffset; ; lineOffset += 8 * LINE_SLOT_COUNT) {
+            long line = table + (lineOffset & lineMask);
+            for (long address = line; !isFingerprintsAddress(address); address += 8) {
+                long slot = NativeMemory.getLong(address);
+                if (slot == 0 || ((slot & TAG_MASK) == tag && skippedCount-- == 0)) {
+                    return address;
+                }
+            }
+        }
+    }
+
+    /** The lowest set bit of the result is in the first byte whose slot is free or has the fingerprint of {@code tag}. */
+    private static long findCandidates(long line, long tag) {
+        long fingerprints = getFingerprints(line);
+        long differences = fingerprints ^ (toFingerprint(tag) * LOW_BITS);
+        return (((differences - LOW_BITS) & ~differences) | ~fingerprints) & HIGH_BITS;
+    }
+
+    private static long locateCandidate(long line, long candidates) {
+        return line + Long.numberOfTrailingZeros(candidates) - 7;
+    }
+
+    private static long getFingerprints(long line) {
+        return NativeMemory.getLong(line + 8 * FINGERPRINTS_INDEX);
+    }
+
+    private static long toFingerprint(long tag) {
+        return ((tag >>> 33) & 0x7F) | 0x80;
+    }
+
+    private static boolean hasOtherTag(long slot, long tag) {
+        return (((slot ^ tag) >>> 32) & (slot << 31 >> 63)) != 0;
+    }
+
+    /** Like {@link #storeSlot}, this relies on allocations being aligned to cache lines. */
+    private static boolean isFingerprintsAddress(long address) {
+        return (address & 63) == 8 * FINGERPRINTS_INDEX;
+    }
+
+    private static void storeSlot(long address, long slot) {
+        long line = address & -64;
+        NativeMemory.setLong(address, slot);
+        NativeMemory.setLong(line + 8 * FINGERPRINTS_INDEX, getFingerprints(line) | (toFingerprint(slot) << address));
     }
 
     private static long getSlotCount(Buffer table) {
@@ -143,21 +194,26 @@ final class HashIndex {
     /** Compacts {@code source} first, since a branch on whether a slot is occupied is unpredictable. */
     private static void moveSlots(Buffer source, int slotCount, Buffer target) {
         int occupiedCount = 0;
-        for (int index = 0; index < slotCount; index++) {
-            long slot = source.getLong(index);
-            source.setLong(occupiedCount, slot);
-            occupiedCount += (int) (slot >>> 32) & 1;
+        for (int firstIndex = 0; firstIndex < slotCount; firstIndex += LINE_SLOT_COUNT) {
+            long line = source.address() + 8L * firstIndex;
+            long compactedAddress = source.address() + 8L * occupiedCount;
+            occupiedCount += Long.bitCount(getFingerprints(line) & HIGH_BITS);
+            for (int offset = 0; offset < 8 * FINGERPRINTS_INDEX; offset += 8) {
+                NativeMemory.setLong(compactedAddress + offset, NativeMemory.getLong(line + offset));
+            }
         }
-        int shift = getShift(target);
-        long mask = getSlotCount(target) - 1;
+        int shift = getShift(target) - 3;
+        long lineMask = target.size() - 8 * LINE_SLOT_COUNT;
         for (int sourceIndex = 0; sourceIndex < occupiedCount; sourceIndex++) {
             long slot = source.getLong(sourceIndex);
-            long firstIndex = slot >>> shift;
-            long index = firstIndex;
-            while (target.getLong(index) != 0) {
-                index = getNextIndex(index, firstIndex) & mask;
-            }
-            target.setLong(index, slot);
+            long lineOffset = slot >>> shift;
+            long address;
+            do {
+                long line = target.address() + (lineOffset & lineMask);
+                address = locateCandidate(line, ~getFingerprints(line) & HIGH_BITS);
+                lineOffset += 8 * LINE_SLOT_COUNT;
+            } while (isFingerprintsAddress(address));
+            storeSlot(address, slot);
         }
     }
 
@@ -175,10 +231,10 @@ final class HashIndex {
             long rangeSize = getSlotCount(slots) >>> partitionBits;
             index = partition * rangeSize;
             long end = index + rangeSize;
-            while (getSlot(end) != 0) {
-                end++;
+            while (getSlot(end + FINGERPRINTS_INDEX - 1) != 0) {
+                end += LINE_SLOT_COUNT;
             }
-            endIndex = (end + LINE_SLOT_COUNT) & -LINE_SLOT_COUNT;
+            endIndex = end + LINE_SLOT_COUNT;
             nextSlot = findSlot();
         }
 
@@ -199,7 +255,7 @@ final class HashIndex {
         private long findSlot() {
             while (index < endIndex) {
                 long slot = getSlot(index++);
-                if (slot != 0 && slot >>> partitionShift == partition) {
+                if (slot != 0 && index % LINE_SLOT_COUNT != 0 && slot >>> partitionShift == partition) {
                     return slot;
                 }
             }

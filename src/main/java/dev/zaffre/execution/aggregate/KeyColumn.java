@@ -75,15 +75,15 @@ final class KeyColumn {
         }
     }
 
-    /** Marks the rows from {@code start} to {@code end} whose key is not their group's, and returns whether any is. */
-    boolean markMismatches(int start, int end, long[] groups, boolean[] mismatches) {
+    /** Marks those of the first {@code count} of {@code rows} whose key is not their group's, and returns whether any is. */
+    boolean markMismatches(int[] rows, int count, long[] groups, boolean[] mismatches) {
         return switch (getStoredLayout()) {
-            case LONG, DOUBLE -> compareWords(start, end, groups, 1, 0, mismatches);
+            case LONG, DOUBLE -> compareWords(rows, count, groups, 1, 0, mismatches);
             case INT128 -> {
-                boolean hasLowMismatch = compareWords(start, end, groups, 2, 0, mismatches);
-                yield compareWords(start, end, groups, 2, 1, mismatches) || hasLowMismatch;
+                boolean hasLowMismatch = compareWords(rows, count, groups, 2, 0, mismatches);
+                yield compareWords(rows, count, groups, 2, 1, mismatches) || hasLowMismatch;
             }
-            case STRING -> compareStrings(start, end, groups, mismatches);
+            case STRING -> compareStrings(rows, count, groups, mismatches);
         };
     }
 
@@ -153,13 +153,14 @@ final class KeyColumn {
     }
 
     private boolean compareWords(
-            int start, int end, long[] groups, long wordCount, int wordIndex, boolean[] mismatches) {
+            int[] rows, int count, long[] groups, long wordCount, int wordIndex, boolean[] mismatches) {
         Buffer words = values;
         Buffer nullFlags = nulls;
         int offset = field.offset() + 8 * wordIndex;
         int presenceOffset = field.presenceOffset();
         boolean hasMismatch = false;
-        for (int row = start; row < end; row++) {
+        for (int index = 0; index < count; index++) {
+            int row = rows[index];
             long presenceMask = getPresenceMask(nullFlags, row);
             long word = words.getLong(wordCount * row + wordIndex) & presenceMask;
             long difference = (NativeMemory.getLong(groups[row] + offset) ^ word)
@@ -172,9 +173,10 @@ final class KeyColumn {
         return hasMismatch;
     }
 
-    private boolean compareStrings(int start, int end, long[] groups, boolean[] mismatches) {
+    private boolean compareStrings(int[] rows, int count, long[] groups, boolean[] mismatches) {
         boolean hasMismatch = false;
-        for (int row = start; row < end; row++) {
+        for (int index = 0; index < count; index++) {
+            int row = rows[index];
             long presenceMask = getPresenceMask(nulls, row);
             int length = (int) (values.getLong(2L * row + 1) & presenceMask);
             long address = values.getLong(2L * row);

@@ -11,12 +11,17 @@ import java.util.List;
 
 /** Rejects the rows that cannot be among the first N, because N rows up to a threshold row are known. */
 final class ThresholdFilter {
+    /** If more than one in this many rows pass the first word, a pass over the second is cheaper than comparing them. */
+    private static final int SECOND_WORD_DIVISOR = 16;
+
     private final RowOrder order;
     private final BatchBuilder thresholdBuilder;
     private final List<ScratchVector> columns;
     private final long[] words;
     private final int[] selectedRows;
+    private long[] secondWords = new long[1];
     private long thresholdWord;
+    private long secondThresholdWord;
 
     ThresholdFilter(List<Type> types, RowOrder order, int batchSize, MemoryContext memory) {
         this.order = order;
@@ -32,12 +37,17 @@ final class ThresholdFilter {
         thresholdBuilder.append(threshold);
         order.computeFirstWords(threshold, words);
         thresholdWord = words[0];
+        order.computeSecondWords(threshold, words, secondWords);
+        secondThresholdWord = secondWords[0];
     }
 
     /** Returns the rows of {@code batch} that sort before the threshold; there may be none. */
     Batch filter(Batch batch) {
         order.computeFirstWords(batch, words);
         int candidateCount = selectCandidates(words, batch.rowCount(), thresholdWord, selectedRows);
+        if (candidateCount > batch.rowCount() / SECOND_WORD_DIVISOR) {
+            candidateCount = narrowBySecondWords(batch, candidateCount);
+        }
         Batch threshold = thresholdBuilder.build(Batch.NO_SOURCE);
         int count = 0;
         for (int index = 0; index < candidateCount; index++) {
@@ -54,6 +64,21 @@ final class ThresholdFilter {
             selectedColumns.add(columns.get(index).gather(batch.getColumn(index), selectedRows, count));
         }
         return new Batch(count, selectedColumns);
+    }
+
+    private int narrowBySecondWords(Batch batch, int candidateCount) {
+        if (secondWords.length < batch.rowCount()) {
+            secondWords = new long[words.length];
+        }
+        order.computeSecondWords(batch, words, secondWords);
+        int count = 0;
+        for (int index = 0; index < candidateCount; index++) {
+            int row = selectedRows[index];
+            if (words[row] < thresholdWord || secondWords[row] <= secondThresholdWord) {
+                selectedRows[count++] = row;
+            }
+        }
+        return count;
     }
 
     private static int selectCandidates(long[] words, int rowCount, long thresholdWord, int[] rows) {
