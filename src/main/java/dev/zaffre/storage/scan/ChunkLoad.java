@@ -62,6 +62,10 @@ final class ChunkLoad {
         return chunk;
     }
 
+    boolean hasFailed() {
+        return failure != null;
+    }
+
     /** Returns the future to wait for, if another thread is reading or decoding the chunk. */
     @Nullable
     CompletableFuture<?> getBlocker() {

@@ -48,6 +48,11 @@ public final class ColumnCache implements AutoCloseable {
     interface Key<T> {
         /** Returns whether {@code value} is worth keeping when nothing uses it. */
         boolean isComplete(T value);
+
+        /** Returns whether {@code value} will never be complete, so that new users need another. */
+        default boolean hasFailed(T value) {
+            return false;
+        }
     }
 
     /** A value with its memory. Whoever acquired it calls {@link #release} once. */
@@ -91,7 +96,7 @@ public final class ColumnCache implements AutoCloseable {
     synchronized <T> @Nullable Entry<T> acquire(Key<T> key, long estimatedBytes, Function<MemoryContext, T> creator) {
         @SuppressWarnings("unchecked") // An entry has the type of its key.
         Entry<T> entry = (Entry<T>) entries.get(key);
-        if (entry != null) {
+        if (entry != null && !key.hasFailed(entry.value)) {
             if (entry.pinCount == 0) {
                 removeUnpinned(entry);
                 pinnedBytes += entry.chargedBytes;
@@ -152,7 +157,7 @@ public final class ColumnCache implements AutoCloseable {
 
     @GuardedBy("this")
     private void discard(Entry<?> entry) {
-        entries.remove(entry.key);
+        entries.remove(entry.key, entry);
         entry.memory.close();
     }
 

@@ -38,6 +38,11 @@ public final class ScanFactory implements OperatorFactory {
         public boolean isComplete(ChunkLoad load) {
             return load.getChunk() != null;
         }
+
+        @Override
+        public boolean hasFailed(ChunkLoad load) {
+            return load.hasFailed();
+        }
     }
 
     private record DictionaryKey(String tableVersion, Column column) implements ColumnCache.Key<Dictionary> {

@@ -14,11 +14,16 @@ class ColumnCacheTest {
     private static final int LIMIT = 1 << 20;
     private static final int ENTRY_SIZE = 60_000;
 
-    /** The value of a negative id never completes. */
+    /** The value of a negative id never completes, and that of -2 has failed. */
     private record TestKey(int id) implements ColumnCache.Key<Buffer> {
         @Override
         public boolean isComplete(Buffer value) {
             return id >= 0;
+        }
+
+        @Override
+        public boolean hasFailed(Buffer value) {
+            return id == -2;
         }
     }
 
@@ -77,6 +82,15 @@ class ColumnCacheTest {
 
         assertThat(loadCount).isEqualTo(2);
         assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void failedValueIsNotSharedWhileItIsPinned() {
+        Entry<Buffer> failed = acquire(-2);
+        useRange(-2, -1);
+        cache.release(failed);
+
+        assertThat(loadCount).isEqualTo(2);
     }
 
     private void useRange(int firstId, int endId) {
