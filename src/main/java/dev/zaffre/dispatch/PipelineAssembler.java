@@ -160,7 +160,7 @@ final class PipelineAssembler {
         }
         return switch (group.route().output()) {
             case Output.Hash hash ->
-                Partitioner.byHash(hash.keys(), group.route().hashSeed(), sinkCount, context.getBatchSize());
+                Partitioner.byHash(hash.keys(), group.route().hashSeed(), sinkCount);
             case Output.Range range ->
                 new RangePartitioner(
                         group.root().getOutputTypes(),

@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.rows.ScratchArrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,9 +25,9 @@ public final class OutputOperator implements Operator {
     private final FrameAssembler assembler;
     private final CpuAccount cpuAccount;
     private final int batchSize;
-    private final int[] partitions;
-    private final int[] partitionedRows;
-    private final int[] partitionRows;
+    private int[] partitions = {};
+    private int[] partitionedRows = {};
+    private int[] partitionRows = {};
     private final int[] partitionEnds;
     private long delayStartNanos = System.nanoTime();
     private @Nullable CompletableFuture<?> blocker;
@@ -54,10 +55,6 @@ public final class OutputOperator implements Operator {
         List<Integer> hashKeys = partitioner == null ? List.of() : partitioner.listHashKeys();
         assembler = new FrameAssembler(types, sinks, hashKeys, hashesRows, context.getMemory());
         batchSize = context.getBatchSize();
-        int scratchSize = partitioner == null ? 0 : batchSize;
-        partitions = new int[scratchSize];
-        partitionedRows = new int[scratchSize];
-        partitionRows = new int[scratchSize];
         partitionEnds = new int[sinks.size() + 1];
     }
 
@@ -77,6 +74,7 @@ public final class OutputOperator implements Operator {
                 delayStartNanos = System.nanoTime();
             }
         } else {
+            partitions = ScratchArrays.ensureLength(partitions, batch.rowCount());
             partitioner.assignPartitions(batch, partitions);
             appendPartitions(batch);
         }
@@ -121,11 +119,13 @@ public final class OutputOperator implements Operator {
     }
 
     private void appendPartitions(Batch batch) {
+        partitionedRows = ScratchArrays.ensureLength(partitionedRows, batch.rowCount());
         CountingSort.sortRows(partitions, batch.rowCount(), partitionEnds, sinks.size(), partitionedRows);
         for (int partition = 0; partition < sinks.size(); partition++) {
             int start = partition == 0 ? 0 : partitionEnds[partition - 1];
             int count = partitionEnds[partition] - start;
             if (count > 0) {
+                partitionRows = ScratchArrays.ensureLength(partitionRows, count);
                 System.arraycopy(partitionedRows, start, partitionRows, 0, count);
                 assembler.appendRows(partition, batch, partitionRows, count);
             }

@@ -2,6 +2,7 @@ package dev.zaffre.exchange;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Hashing;
+import dev.zaffre.execution.rows.ScratchArrays;
 import java.util.List;
 
 /** Chooses the consumer of each row. */
@@ -18,12 +19,14 @@ public interface Partitioner {
      * Returns a partitioner that cuts the hash of {@code keys} into equal ranges. When each worker gets the same number
      * of consecutive partitions, a key has the same owner whatever that number is, which keeps its lookups cached.
      */
-    static Partitioner byHash(List<Integer> keys, long seed, int partitionCount, int batchSize) {
+    static Partitioner byHash(List<Integer> keys, long seed, int partitionCount) {
         int[] keyIndexes = keys.stream().mapToInt(Integer::intValue).toArray();
-        long[] hashes = new long[batchSize];
         return new Partitioner() {
+            private long[] hashes = {};
+
             @Override
             public void assignPartitions(Batch batch, int[] partitions) {
+                hashes = ScratchArrays.ensureLength(hashes, batch.rowCount());
                 Hashing.hashRows(batch, keyIndexes, seed, hashes);
                 for (int row = 0; row < batch.rowCount(); row++) {
                     partitions[row] = (int) (((hashes[row] >>> 32) * partitionCount) >>> 32);

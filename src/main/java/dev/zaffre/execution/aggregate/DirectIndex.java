@@ -3,6 +3,7 @@ package dev.zaffre.execution.aggregate;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ final class DirectIndex {
 
     private final MemoryContext memory;
     private final Runnable beforeClear;
-    private final long[] indexes;
+    private long[] indexes = {};
     private KeyRange[] ranges;
 
     /** Each int is an entry number plus one, or 0. */
@@ -33,10 +34,9 @@ final class DirectIndex {
     private long rowCountSinceRebuild;
 
     /** {@code beforeClear} runs while the entries that are about to be removed are still valid. */
-    DirectIndex(int keyCount, int batchSize, MemoryContext memory, Runnable beforeClear) {
+    DirectIndex(int keyCount, MemoryContext memory, Runnable beforeClear) {
         this.beforeClear = beforeClear;
         this.memory = memory;
-        indexes = new long[batchSize];
         ranges = new KeyRange[keyCount];
         Arrays.fill(ranges, KeyRange.EMPTY);
     }
@@ -99,6 +99,7 @@ final class DirectIndex {
     }
 
     private boolean computeIndexes(Batch keys) {
+        indexes = ScratchArrays.ensureLength(indexes, keys.rowCount());
         Arrays.fill(indexes, 0, keys.rowCount(), 0);
         for (int keyIndex = 0; keyIndex < ranges.length; keyIndex++) {
             if (!ranges[keyIndex].appendOrdinals(keys.getColumn(keyIndex), keys.rowCount(), indexes)) {

@@ -8,11 +8,13 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.execution.rows.RowPages;
 import dev.zaffre.execution.rows.RowPrefetcher;
+import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.execution.spill.SpillFile;
 import dev.zaffre.execution.spill.SpillableOutput;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ final class GroupTable implements AutoCloseable {
 
     private final GroupFormat format;
     private final long seed;
+    private final int batchSize;
     private final MemoryContext memory;
     private final GroupRows rows;
     private final RowPages stringPages;
@@ -35,15 +38,15 @@ final class GroupTable implements AutoCloseable {
     private final RowPrefetcher prefetcher = new RowPrefetcher();
     private final int[] keyIndexes;
     private final List<ScratchVector> missedKeys;
-    private final long[] groups;
-    private final long[] missedGroups;
-    private final long[] hashes;
-    private final int[] entries;
-    private final int[] missedRows;
-    private final int[] newRows;
-    private final int[] foundRows;
-    private final long[] foundGroups;
-    private final boolean[] mismatches;
+    private long[] groups = {};
+    private long[] missedGroups = {};
+    private long[] hashes = {};
+    private int[] entries = {};
+    private int[] missedRows = {};
+    private int[] newRows = {};
+    private int[] foundRows = {};
+    private long[] foundGroups = {};
+    private final BitSet mismatches = new BitSet();
 
     /** Absent from the first batch on that the direct index has entries for, but that it cannot add. */
     private @Nullable PendingTotals pendingTotals;
@@ -52,27 +55,17 @@ final class GroupTable implements AutoCloseable {
     GroupTable(GroupFormat format, long seed, OperatorContext context) {
         this.format = format;
         this.seed = seed;
-        int batchSize = context.getBatchSize();
+        batchSize = context.getBatchSize();
         memory = context.getMemory().createChild();
         rows = new GroupRows(format.getRowSize(), memory);
         stringPages = new RowPages(memory);
         hashIndex = new HashIndex(rows, memory);
         keyIndexes = IntStream.range(0, format.getKeyTypes().size()).toArray();
-        directIndex = new DirectIndex(keyIndexes.length, batchSize, memory, this::flushTotals);
+        directIndex = new DirectIndex(keyIndexes.length, memory, this::flushTotals);
         pendingTotals = format.createPendingTotals(memory);
         missedKeys = ScratchVector.createAll(format.getKeyTypes(), memory);
-        groups = new long[batchSize];
-        missedGroups = new long[batchSize];
-        hashes = new long[batchSize];
-        entries = new int[batchSize];
-        missedRows = new int[batchSize];
-        newRows = new int[batchSize];
-        foundRows = new int[batchSize];
-        foundGroups = new long[batchSize];
-        mismatches = new boolean[batchSize];
         if (keyIndexes.length == 0) {
             rows.createGroups(1);
-            Arrays.fill(groups, rows.getAddress(0));
         }
     }
 
@@ -97,6 +90,10 @@ final class GroupTable implements AutoCloseable {
     /** Adds a batch, or does a part of growing the index and returns false; then call it again with the same batch. */
     boolean tryAdd(Batch batch) {
         if (keyIndexes.length == 0) {
+            if (groups.length < batch.rowCount()) {
+                groups = ScratchArrays.ensureLength(groups, batch.rowCount());
+                Arrays.fill(groups, rows.getAddress(0));
+            }
             format.accumulateInSingleGroup(batch, groups, stringPages);
             return true;
         }
@@ -108,6 +105,7 @@ final class GroupTable implements AutoCloseable {
             findEntries(keys);
             addToEntries(batch);
         } else {
+            groups = ScratchArrays.ensureLength(groups, batch.rowCount());
             findGroupsByHash(keys, groups);
             format.accumulate(batch, groups, stringPages);
         }
@@ -121,7 +119,7 @@ final class GroupTable implements AutoCloseable {
                 memory.getUsedBytes(),
                 this::close,
                 columns,
-                groups.length,
+                batchSize,
                 file);
     }
 
@@ -145,6 +143,7 @@ final class GroupTable implements AutoCloseable {
 
             @Override
             public Batch read(List<ScratchVector> columns, int maxRowCount) {
+                groups = ScratchArrays.ensureLength(groups, Math.min(maxRowCount, getGroupCount()));
                 int count = iterator.next(groups, maxRowCount);
                 if (isRandomOrder && needsPrefetch()) {
                     prefetchGroups(groups, count);
@@ -155,6 +154,8 @@ final class GroupTable implements AutoCloseable {
     }
 
     private void findEntries(Batch keys) {
+        entries = ScratchArrays.ensureLength(entries, keys.rowCount());
+        missedRows = ScratchArrays.ensureLength(missedRows, keys.rowCount());
         int missCount = directIndex.findEntries(keys.rowCount(), entries, missedRows);
         if (missCount == 0) {
             return;
@@ -163,6 +164,7 @@ final class GroupTable implements AutoCloseable {
         for (int keyIndex : keyIndexes) {
             columns.add(missedKeys.get(keyIndex).gather(keys.getColumn(keyIndex), missedRows, missCount));
         }
+        missedGroups = ScratchArrays.ensureLength(missedGroups, missCount);
         findGroupsByHash(new Batch(missCount, columns), missedGroups);
         directIndex.addGroups(missedGroups, missCount);
     }
@@ -173,6 +175,7 @@ final class GroupTable implements AutoCloseable {
         }
         flushTotals();
         pendingTotals = null;
+        groups = ScratchArrays.ensureLength(groups, batch.rowCount());
         for (int row = 0; row < batch.rowCount(); row++) {
             groups[row] = directIndex.getGroup(entries[row]);
         }
@@ -190,39 +193,39 @@ final class GroupTable implements AutoCloseable {
         for (int keyIndex : keyIndexes) {
             format.getKeyColumns().get(keyIndex).setInput(keys.getColumn(keyIndex), rowCount, rows);
         }
+        hashes = ScratchArrays.ensureLength(hashes, rowCount);
+        newRows = ScratchArrays.ensureLength(newRows, rowCount);
+        foundRows = ScratchArrays.ensureLength(foundRows, rowCount);
         Hashing.hashRows(keys, keyIndexes, seed, hashes);
         if (needsPrefetch()) {
             hashIndex.prefetch(hashes, rowCount, target);
         }
-        if (!probe(0, rowCount, 0, target)) {
-            return;
-        }
-        for (int row = 0; row < rowCount; row++) {
-            for (int skippedCount = 1; mismatches[row]; skippedCount++) {
-                mismatches[row] = false;
+        probe(0, rowCount, 0, target);
+        for (int row = mismatches.nextSetBit(0); row >= 0; row = mismatches.nextSetBit(row)) {
+            for (int skippedCount = 1; mismatches.get(row); skippedCount++) {
+                mismatches.clear(row);
                 probe(row, row + 1, skippedCount, target);
             }
         }
     }
 
-    /** Also marks the rows whose group has the right tag but another key, and returns whether there are any. */
-    private boolean probe(int start, int end, int skippedCount, long[] target) {
+    /** Also marks the rows whose group has the right tag but another key. */
+    private void probe(int start, int end, int skippedCount, long[] target) {
         int newCount = hashIndex.probe(hashes, start, end, skippedCount, target, newRows, foundRows);
         for (KeyColumn keyColumn : format.getKeyColumns()) {
             keyColumn.store(newRows, newCount, target, stringPages);
         }
         int foundCount = end - start - newCount;
         if (needsPrefetch()) {
+            foundGroups = ScratchArrays.ensureLength(foundGroups, foundCount);
             for (int index = 0; index < foundCount; index++) {
                 foundGroups[index] = target[foundRows[index]];
             }
             prefetchGroups(foundGroups, foundCount);
         }
-        boolean hasMismatch = false;
         for (KeyColumn keyColumn : format.getKeyColumns()) {
-            hasMismatch |= keyColumn.markMismatches(foundRows, foundCount, target, mismatches);
+            keyColumn.markMismatches(foundRows, foundCount, target, mismatches);
         }
-        return hasMismatch;
     }
 
     private boolean needsPrefetch() {

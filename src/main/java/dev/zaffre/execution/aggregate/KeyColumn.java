@@ -12,6 +12,7 @@ import dev.zaffre.execution.rows.RowPages;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Stores one grouping key of the current batch in new groups, and compares it with the keys of existing groups. */
@@ -75,16 +76,16 @@ final class KeyColumn {
         }
     }
 
-    /** Marks those of the first {@code count} of {@code rows} whose key is not their group's, and returns whether any is. */
-    boolean markMismatches(int[] rows, int count, long[] groups, boolean[] mismatches) {
-        return switch (getStoredLayout()) {
+    /** Marks those of the first {@code count} of {@code rows} whose key is not their group's. */
+    void markMismatches(int[] rows, int count, long[] groups, BitSet mismatches) {
+        switch (getStoredLayout()) {
             case LONG, DOUBLE -> compareWords(rows, count, groups, 1, 0, mismatches);
             case INT128 -> {
-                boolean hasLowMismatch = compareWords(rows, count, groups, 2, 0, mismatches);
-                yield compareWords(rows, count, groups, 2, 1, mismatches) || hasLowMismatch;
+                compareWords(rows, count, groups, 2, 0, mismatches);
+                compareWords(rows, count, groups, 2, 1, mismatches);
             }
             case STRING -> compareStrings(rows, count, groups, mismatches);
-        };
+        }
     }
 
     /** Copies the keys of the first {@code count} of {@code groups} to {@code target}. */
@@ -152,13 +153,11 @@ final class KeyColumn {
         }
     }
 
-    private boolean compareWords(
-            int[] rows, int count, long[] groups, long wordCount, int wordIndex, boolean[] mismatches) {
+    private void compareWords(int[] rows, int count, long[] groups, long wordCount, int wordIndex, BitSet mismatches) {
         Buffer words = values;
         Buffer nullFlags = nulls;
         int offset = field.offset() + 8 * wordIndex;
         int presenceOffset = field.presenceOffset();
-        boolean hasMismatch = false;
         for (int index = 0; index < count; index++) {
             int row = rows[index];
             long presenceMask = getPresenceMask(nullFlags, row);
@@ -166,15 +165,12 @@ final class KeyColumn {
             long difference = (NativeMemory.getLong(groups[row] + offset) ^ word)
                     | (NativeMemory.getByte(groups[row] + presenceOffset) + presenceMask);
             if (difference != 0) {
-                mismatches[row] = true;
-                hasMismatch = true;
+                mismatches.set(row);
             }
         }
-        return hasMismatch;
     }
 
-    private boolean compareStrings(int[] rows, int count, long[] groups, boolean[] mismatches) {
-        boolean hasMismatch = false;
+    private void compareStrings(int[] rows, int count, long[] groups, BitSet mismatches) {
         for (int index = 0; index < count; index++) {
             int row = rows[index];
             long presenceMask = getPresenceMask(nulls, row);
@@ -184,10 +180,8 @@ final class KeyColumn {
             if (NativeMemory.getByte(groups[row] + field.presenceOffset()) != -presenceMask
                     || NativeMemory.getInt(groups[row] + field.lengthOffset()) != length
                     || (address != groupAddress && !Strings.areEqual(address, groupAddress, length))) {
-                mismatches[row] = true;
-                hasMismatch = true;
+                mismatches.set(row);
             }
         }
-        return hasMismatch;
     }
 }

@@ -1,6 +1,7 @@
 package dev.zaffre.execution.sort;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
@@ -65,10 +66,9 @@ final class RowOrder {
                 Long.compare(
                         KeyWords.encodeDouble(left.getDouble(leftRow)),
                         KeyWords.encodeDouble(right.getDouble(rightRow)));
-            case INT128 -> {
-                int comparison = Long.compare(left.getHigh(leftRow), right.getHigh(rightRow));
-                yield comparison != 0 ? comparison : Long.compareUnsigned(left.getLow(leftRow), right.getLow(rightRow));
-            }
+            case INT128 ->
+                Int128.compare(
+                        left.getLow(leftRow), left.getHigh(leftRow), right.getLow(rightRow), right.getHigh(rightRow));
             case STRING ->
                 Strings.compare(
                         left.getStringAddress(leftRow),

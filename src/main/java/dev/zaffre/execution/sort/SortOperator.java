@@ -162,7 +162,7 @@ final class SortOperator implements Operator {
 
     private void setThreshold(Batch lastRow) {
         if (filter == null) {
-            filter = new ThresholdFilter(types, new RowOrder(order), context.getBatchSize(), context.getMemory());
+            filter = new ThresholdFilter(types, new RowOrder(order), context.getMemory());
         }
         filter.setThreshold(lastRow);
     }

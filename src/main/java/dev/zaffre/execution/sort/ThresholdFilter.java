@@ -5,6 +5,7 @@ import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,18 +18,16 @@ final class ThresholdFilter {
     private final RowOrder order;
     private final BatchBuilder thresholdBuilder;
     private final List<ScratchVector> columns;
-    private final long[] words;
-    private final int[] selectedRows;
+    private long[] words = new long[1];
+    private int[] selectedRows = {};
     private long[] secondWords = new long[1];
     private long thresholdWord;
     private long secondThresholdWord;
 
-    ThresholdFilter(List<Type> types, RowOrder order, int batchSize, MemoryContext memory) {
+    ThresholdFilter(List<Type> types, RowOrder order, MemoryContext memory) {
         this.order = order;
         thresholdBuilder = new BatchBuilder(types, memory);
         columns = ScratchVector.createAll(types, memory);
-        words = new long[batchSize];
-        selectedRows = new int[batchSize];
     }
 
     /** Copies the only row of {@code threshold}. */
@@ -43,6 +42,8 @@ final class ThresholdFilter {
 
     /** Returns the rows of {@code batch} that sort before the threshold; there may be none. */
     Batch filter(Batch batch) {
+        words = ScratchArrays.ensureLength(words, batch.rowCount());
+        selectedRows = ScratchArrays.ensureLength(selectedRows, batch.rowCount());
         order.computeFirstWords(batch, words);
         int candidateCount = selectCandidates(words, batch.rowCount(), thresholdWord, selectedRows);
         if (candidateCount > batch.rowCount() / SECOND_WORD_DIVISOR) {
@@ -67,9 +68,7 @@ final class ThresholdFilter {
     }
 
     private int narrowBySecondWords(Batch batch, int candidateCount) {
-        if (secondWords.length < batch.rowCount()) {
-            secondWords = new long[words.length];
-        }
+        secondWords = ScratchArrays.ensureLength(secondWords, batch.rowCount());
         order.computeSecondWords(batch, words, secondWords);
         int count = 0;
         for (int index = 0; index < candidateCount; index++) {

@@ -29,6 +29,18 @@ final class RowMask {
         return nextRow;
     }
 
+    /** Returns the number of selected rows, before the first is taken. */
+    int countRows() {
+        if (isDense || isExhausted()) {
+            return rowCount - nextRow;
+        }
+        int count = 0;
+        for (int word = Math.ceilDiv(rowCount, Long.SIZE) - 1; word >= 0; word--) {
+            count += Long.bitCount(words[word]);
+        }
+        return count;
+    }
+
     void removeAll() {
         nextRow = rowCount;
     }

@@ -8,6 +8,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.execution.expression.LongRange;
 import dev.zaffre.execution.expression.Predicate;
+import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
@@ -77,6 +78,11 @@ final class SplitReader {
         activeResiduals.clear();
         stringFilters.forEach(this::applyStringFilter);
         activeResiduals.addAll(residuals);
+        if (selectedRows.length < batchSize) {
+            int maxCount = Math.min(batchSize, mask.countRows());
+            selectedRows = ScratchArrays.ensureLength(selectedRows, maxCount);
+            candidateRows = ScratchArrays.ensureLength(candidateRows, maxCount);
+        }
     }
 
     boolean isExhausted() {
@@ -120,10 +126,6 @@ final class SplitReader {
     }
 
     private void selectRows() {
-        if (selectedRows.length == 0) {
-            selectedRows = new int[batchSize];
-            candidateRows = new int[batchSize];
-        }
         int count = mask.takeRows(candidateRows, batchSize - selectedCount);
         for (int index = 0; index < activeResiduals.size() && count > 0; index++) {
             Residual residual = activeResiduals.get(index);
