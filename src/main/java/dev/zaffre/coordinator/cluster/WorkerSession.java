@@ -76,7 +76,8 @@ public final class WorkerSession {
                 getMemoryLimit());
     }
 
-    boolean isResponsive() {
+    /** Returns whether the worker is neither lost nor cut off from other workers. */
+    public boolean isResponsive() {
         return !isLost()
                 && (brokenLinks.isEmpty() || brokenLinks.keySet().stream().noneMatch(this::isCauseOfBrokenLinkTo));
     }

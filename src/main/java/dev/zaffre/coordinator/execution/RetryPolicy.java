@@ -23,10 +23,14 @@ final class RetryPolicy {
     private static final int MAX_MOVE_COUNT = 2;
     private static final long MAX_BACKOFF_MILLIS = 250;
 
-    /** The loss of one of these is a new fault, which starts a new outage. */
+    /** If one of these is lost or cut off, that is a new fault, which starts a new outage. */
     private final List<WorkerSession> usedWorkers = new ArrayList<>();
 
     private long outageStartNanos;
+
+    /** The attempts and backoffs of the outage. Waiting for a turn or an image does not count. */
+    private Duration outageTime = Duration.ZERO;
+
     private int failureCount;
     private int corruptionCount;
     private @Nullable ZaffreException corruption;
@@ -46,9 +50,9 @@ final class RetryPolicy {
         if (failureCount > 0 && workers.stream().anyMatch(worker -> worker.getJoinNanos() - outageStartNanos > 0)) {
             failureCount = 0;
         }
-        usedWorkers.removeIf(worker -> !worker.isLost());
+        usedWorkers.removeIf(WorkerSession::isResponsive);
         // A worker that is silent from the start is part of the current outage.
-        workers.stream().filter(worker -> !worker.isLost()).forEach(usedWorkers::add);
+        workers.stream().filter(WorkerSession::isResponsive).forEach(usedWorkers::add);
     }
 
     /** Returns the time to wait before the next attempt, or throws the error of the query. */
@@ -87,16 +91,20 @@ final class RetryPolicy {
         if (corruption != null && failure.getCode() == ErrorCode.DATA_UNAVAILABLE) {
             throw corruption;
         }
-        if (usedWorkers.removeIf(WorkerSession::isLost)
+        if (usedWorkers.removeIf(worker -> !worker.isResponsive())
                 || failureCount == 0
                 || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
             outageStartNanos = System.nanoTime();
-            failureCount = 0;
+            outageTime = Duration.ZERO;
+            failureCount = 1;
+            return Duration.ZERO;
         }
-        if (++failureCount >= MIN_ATTEMPT_COUNT && System.nanoTime() - outageStartNanos > MAX_OUTAGE.toNanos()) {
+        Duration backoff = computeBackoff(++failureCount);
+        outageTime = outageTime.plus(runTime).plus(backoff);
+        if (failureCount >= MIN_ATTEMPT_COUNT && outageTime.compareTo(MAX_OUTAGE) > 0) {
             throw failure;
         }
-        return failureCount == 1 ? Duration.ZERO : computeBackoff(failureCount);
+        return backoff;
     }
 
     private static Duration computeBackoff(int count) {

@@ -36,12 +36,37 @@ class RetryPolicyTest {
         assertThat(policy.getBackoff(failure, SHORT_RUN_TIME)).isPositive();
 
         try (Transport transport = TestNodes.startTransport("worker-0")) {
-            Join join = new Join(transport.getAddress(), 1, 1 << 30);
-            policy.recordAttempt(
-                    List.of(new WorkerSession(transport.connect(transport.getAddress()), join, _ -> false)));
+            policy.recordAttempt(List.of(createSession(transport)));
 
             assertThat(policy.getBackoff(failure, SHORT_RUN_TIME)).isZero();
         }
+    }
+
+    @Test
+    void aSecondPartitionStartsANewOutage() {
+        ZaffreException failure = new ZaffreException(ErrorCode.WORKER_LOST, "No response to a ping");
+        try (Transport first = TestNodes.startTransport("worker-0");
+                Transport second = TestNodes.startTransport("worker-1")) {
+            List<WorkerSession> workers = List.of(createSession(first), createSession(second));
+            for (int attempt = 0; attempt < 8; attempt++) {
+                policy.recordAttempt(workers);
+                policy.getBackoff(failure, SHORT_RUN_TIME);
+            }
+
+            workers.getFirst().recordBrokenLink(workers.getLast());
+
+            assertThat(policy.getBackoff(failure, SHORT_RUN_TIME)).isZero();
+        }
+    }
+
+    @Test
+    void oneLongOutageFailsTheQuery() {
+        ZaffreException failure = new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No live worker has a copy");
+        for (int attempt = 0; attempt < 8; attempt++) {
+            policy.getBackoff(failure, SHORT_RUN_TIME);
+        }
+
+        assertThatThrownBy(() -> policy.getBackoff(failure, SHORT_RUN_TIME)).isSameAs(failure);
     }
 
     @Test
@@ -49,5 +74,10 @@ class RetryPolicyTest {
         ZaffreException failure = new ZaffreException(ErrorCode.ARITHMETIC_ERROR, "Division by zero");
 
         assertThatThrownBy(() -> policy.getBackoff(failure, SHORT_RUN_TIME)).isSameAs(failure);
+    }
+
+    private static WorkerSession createSession(Transport transport) {
+        Join join = new Join(transport.getAddress(), 1, 1 << 30);
+        return new WorkerSession(transport.connect(transport.getAddress()), join, _ -> false);
     }
 }
