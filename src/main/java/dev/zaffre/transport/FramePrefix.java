@@ -4,6 +4,7 @@ import static dev.zaffre.transport.codec.RecordCodec.computeChecksum;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.io.StreamCorruptedException;
 import java.nio.ByteBuffer;
 
 /**
@@ -22,7 +23,7 @@ record FramePrefix(Priority priority, int frameLength, int headerLength, int pay
     static FramePrefix decode(byte[] bytes) throws IOException {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         if (buffer.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes, CHECKSUM_OFFSET)) {
-            throw new IOException("Frame prefix checksum mismatch");
+            throw new StreamCorruptedException("Frame prefix checksum mismatch");
         }
         int priorityIndex = buffer.get();
         if (priorityIndex < 0 || priorityIndex >= PRIORITIES.length) {

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.io.StreamCorruptedException;
 import java.net.SocketException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.TimeUnit;
@@ -84,7 +85,9 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        String reason = describeFailure(cause);
+        String reason = cause instanceof StreamCorruptedException && handshake != null
+                ? "the peer does not speak Zaffre's internal protocol; check that the address has a node's RPC port"
+                : describeFailure(cause);
         if (connection.isOpen() && !(cause instanceof SocketException)) {
             LOGGER.warn("Closing the connection to {}: {}", connection, reason);
         }

@@ -176,7 +176,8 @@ public final class Transport implements AutoCloseable {
                             .connect(new InetSocketAddress(remoteAddress.host(), remoteAddress.port()))
                             .addListener(result -> {
                                 if (!result.isSuccess()) {
-                                    connection.close(result.cause().toString());
+                                    connection.close(
+                                            "cannot connect: " + result.cause().getMessage());
                                 }
                             }));
         }
