@@ -42,7 +42,7 @@ public final class TaskHost implements AutoCloseable {
         batchSize = options.configuration().get(DispatchSettings.BATCH_SIZE);
         spillDirectory = ScratchDirectories.prepareDirectory(options.directory().resolve("spill"), "*");
         scheduler = new TaskScheduler(threadCount);
-        exchanges = new ExchangeService(transport);
+        exchanges = new ExchangeService(transport, threadCount);
         ioExecutor = Executors.newFixedThreadPool(
                 Math.max(MIN_IO_THREAD_COUNT, threadCount),
                 Thread.ofPlatform().name("query-io-", 0).daemon().factory());

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The streams of one query attempt that start or end on this node. Thread-safe. */
 public final class AttemptExchanges {
     private final String attemptId;
+    private final int maxTaskWindow;
 
     @GuardedBy("this")
     private final Map<Integer, Inbox> inboxesByTaskId = new HashMap<>();
@@ -28,12 +29,13 @@ public final class AttemptExchanges {
     @GuardedBy("this")
     private long unusedSinceNanos = System.nanoTime();
 
-    AttemptExchanges(String attemptId) {
+    AttemptExchanges(String attemptId, int maxTaskWindow) {
         this.attemptId = attemptId;
+        this.maxTaskWindow = maxTaskWindow;
     }
 
     public InboundStreams openInput(int taskId, int inputCount, MemoryContext memory) {
-        return new InboundStreams(getInbox(taskId), inputCount, memory);
+        return new InboundStreams(getInbox(taskId), inputCount, maxTaskWindow, memory);
     }
 
     /** Opens the stream to input {@code inputIndex} of task {@code taskId}. */

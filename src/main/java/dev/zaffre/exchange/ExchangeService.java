@@ -19,9 +19,17 @@ public final class ExchangeService {
 
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(2);
 
+    /** The most bytes in flight to one task. */
+    private static final int TASK_WINDOW = 16 << 20;
+
+    /** On one core, receiving a long query's bytes preempts the tasks of short queries, so fewer may be in flight. */
+    private static final int ONE_THREAD_TASK_WINDOW = 1 << 20;
+
+    private final int taskWindow;
     private final Map<String, AttemptExchanges> attempts = new ConcurrentHashMap<>();
 
-    public ExchangeService(Transport transport) {
+    public ExchangeService(Transport transport, int threadCount) {
+        taskWindow = threadCount == 1 ? ONE_THREAD_TASK_WINDOW : TASK_WINDOW;
         transport.registerHandler(
                 StreamMessages.DATA,
                 (connection, data, payload) -> getAttempt(data.stream().attemptId())
@@ -40,7 +48,7 @@ public final class ExchangeService {
     }
 
     private AttemptExchanges getAttempt(String attemptId) {
-        return attempts.computeIfAbsent(attemptId, AttemptExchanges::new);
+        return attempts.computeIfAbsent(attemptId, id -> new AttemptExchanges(id, taskWindow));
     }
 
     private void addCredit(Credit credit) {

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The receiving ends of one task's streams: it grants credit, and checks each end marker. Not thread-safe. */
 public final class InboundStreams {
-    /** The most bytes that all streams of a task have in flight, unless each is down to the initial window. */
-    private static final int MAX_TOTAL_WINDOW = 16 << 20;
 
     private static final int MAX_WINDOW = 4 << 20;
 
@@ -24,13 +22,16 @@ public final class InboundStreams {
     private final long[] consumedBytes;
     private final long[] acknowledgedBytes;
     private final int[] windows;
+    private final long totalWindow;
     private int maxWindow;
     private long splitCount;
 
-    InboundStreams(Inbox inbox, int inputCount, MemoryContext memory) {
+    /** All streams together have up to {@code maxTotalWindow} bytes in flight, unless each is down to the initial window. */
+    InboundStreams(Inbox inbox, int inputCount, int maxTotalWindow, MemoryContext memory) {
         this.inbox = inbox;
         inbox.accountTo(memory);
         pool = memory.getPool();
+        totalWindow = Math.min(maxTotalWindow, pool.getLimit() / 32);
         maxWindow = computeMaxWindow(inputCount);
         rowCounts = new long[inputCount];
         consumedBytes = new long[inputCount];
@@ -87,7 +88,7 @@ public final class InboundStreams {
     }
 
     private int computeMaxWindow(int activeStreamCount) {
-        long totalWindow = Math.min(MAX_TOTAL_WINDOW, pool.getLimit() / 32);
+
         return Math.clamp(totalWindow / Math.max(1, activeStreamCount), StreamMessages.INITIAL_WINDOW, MAX_WINDOW);
     }
 

@@ -24,14 +24,14 @@ public final class TaskScheduler implements AutoCloseable {
     /** While no interactive task waits, a task keeps its core for longer, and its hash table stays in that core's cache. */
     private static final long LONG_SLICE_NANOS = 10_000_000;
 
-    private static final int[] LEVEL_WEIGHTS = {64, 24, 12, 8, 8, 2};
+    private static final int[] LEVEL_WEIGHTS = {256, 96, 12, 8, 8, 2};
 
     /** The share of the threads' time that interactive tasks may use at their level's full weight. */
     private static final double INTERACTIVE_SHARE = 0.5;
     /** For each thread, the time beyond that share that a burst of interactive tasks may use. */
     private static final long INTERACTIVE_BURST_NANOS = 1_000_000_000;
     /** How many times more a level is charged for time beyond the budget. */
-    private static final int OVER_BUDGET_PENALTY = 32;
+    private static final int OVER_BUDGET_PENALTY = 128;
 
     private record Entry(Task task, CpuAccount account, Level level, long rank, long sequence, boolean interactive) {}
 

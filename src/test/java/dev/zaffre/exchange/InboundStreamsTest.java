@@ -35,6 +35,7 @@ class InboundStreamsTest {
     private static final int TASK_ID = 0;
     private static final int INPUT_COUNT = 3;
     private static final int FRAMES_PER_INPUT = 3;
+    private static final int TASK_WINDOW = 1 << 20;
 
     private final Transport transport = TestNodes.startTransport("receiver");
     private final Connection connection = transport.connect(transport.getAddress());
@@ -42,7 +43,7 @@ class InboundStreamsTest {
     private final ByteBuf payload = encodeOneRow();
     private final MemoryPool pool = new MemoryPool("worker.memory_limit", 1 << 20);
     private final MemoryContext memory = pool.createContext();
-    private final AttemptExchanges exchanges = new AttemptExchanges("query");
+    private final AttemptExchanges exchanges = new AttemptExchanges("query", TASK_WINDOW);
 
     @AfterEach
     void assertEverythingIsReleased() {
@@ -60,7 +61,7 @@ class InboundStreamsTest {
             Random random = new Random(seed);
             List<Data> messages = createMessages(random);
             Inbox inbox = new Inbox();
-            InboundStreams streams = new InboundStreams(inbox, INPUT_COUNT, memory);
+            InboundStreams streams = new InboundStreams(inbox, INPUT_COUNT, TASK_WINDOW, memory);
             FrameCursor cursor = streams.openAll(order);
             List<Integer> frameIds = new ArrayList<>();
             CompletableFuture<?> blocker = null;

@@ -39,7 +39,7 @@ public final class SchedulingSettings {
 
     public static final Setting<Integer> RUNNING_LARGE_QUERIES = Setting.ofInteger(
             "coordinator.running_large_queries",
-            "The same for large queries. More of them use idle worker CPU, and delay small queries.",
+            "Large queries that a coordinator runs at a time, scaled like coordinator.running_small_queries. More of them use idle worker CPU, and delay small queries.",
             1,
             100_000,
             _ -> 2);
