@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ final class LookupJoinOperator implements Operator {
     private long queuedInputBytes;
     private long queuedRowCount;
     private boolean isInputFinished;
+    /** Whether the first queued batch was probed behind another, and no output has waited for it yet. */
+    private boolean isHeadPrefetched;
 
     LookupJoinOperator(
             PlanNode.LookupJoin node,
@@ -109,6 +112,7 @@ final class LookupJoinOperator implements Operator {
         recycleEmittedBatch();
         while (!queue.isEmpty() && findBlocker() == null) {
             HeldBatch held = queue.remove();
+            isHeadPrefetched = !queue.isEmpty();
             emittedBatch = held;
             countQueuedBatch(held, -1);
             resolveRows(held.getProbeResult());
@@ -118,6 +122,7 @@ final class LookupJoinOperator implements Operator {
             }
             recycleEmittedBatch();
         }
+        isHeadPrefetched = false;
         return null;
     }
 
@@ -149,7 +154,7 @@ final class LookupJoinOperator implements Operator {
         spareBatches.forEach(HeldBatch::close);
         spareBatches.clear();
         for (HeldBatch held : queue) {
-            if (held.getProbeResult().findBlocker() == null) {
+            if (held.getProbeResult().hasSucceeded()) {
                 resolveRows(held.getProbeResult());
             }
         }
@@ -167,10 +172,15 @@ final class LookupJoinOperator implements Operator {
     /** Returns what the first queued batch waits for, if anything. Freshness is decided after its rows have arrived. */
     private @Nullable CompletableFuture<?> findBlocker() {
         ProbeResult result = queue.element().getProbeResult();
+        if (isHeadPrefetched && result.hasFailed()) {
+            // Behind a slow client, the failure may be from an outage that has long ended.
+            isHeadPrefetched = false;
+            reprobeQueue(ProbeResult::hasFailed);
+        }
         while (true) {
             CacheLease.Binding binding = lease.getBinding();
             if (!result.getCache().equals(binding.cache())) {
-                reprobeQueue(binding.cache());
+                reprobeQueue(queued -> !queued.getCache().equals(binding.cache()));
                 continue;
             }
             CompletableFuture<?> blocker = result.findBlocker();
@@ -184,9 +194,9 @@ final class LookupJoinOperator implements Operator {
         }
     }
 
-    private void reprobeQueue(RowCache cache) {
+    private void reprobeQueue(Predicate<ProbeResult> isUnusable) {
         for (HeldBatch held : queue) {
-            if (!held.getProbeResult().getCache().equals(cache)) {
+            if (isUnusable.test(held.getProbeResult())) {
                 probeBatch(held);
             }
         }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,19 @@ final class ProbeResult {
 
     long getGroupId(int dependencyIndex) {
         return dependencies.get(dependencyIndex).getId();
+    }
+
+    boolean hasFailed() {
+        for (int index = completeDependencyCount; index < dependencies.size(); index++) {
+            if (dependencies.get(index).getCompletion().isCompletedExceptionally()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasSucceeded() {
+        return dependencies.stream().allMatch(group -> group.getCompletion().state() == Future.State.SUCCESS);
     }
 
     /** Returns the first incomplete dependency, if any. Throws if a lookup has failed. */

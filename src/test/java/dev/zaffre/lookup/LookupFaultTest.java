@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LookupFaultTest {
     private static final List<Long> KEYS = createKeys(0, 200);
@@ -166,6 +168,33 @@ class LookupFaultTest {
             }
             last.addKeys(createKeys(-10, 0));
             assertLookupFails(last::readRows, "lookup.timeout");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLookupThatFailedUnderBackpressureIsRepeatedOnce(boolean hasStoreRecovered) {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of());
+                Query query = fixture.startQuery(10)) {
+            query.addKeys(createKeys(0, 10));
+            query.addKeys(createKeys(10, 20));
+            List<Request> requests = store.awaitOpenRequests(2);
+            requests.getFirst().answer();
+            assertThat(query.readBatch().rowCount()).isEqualTo(10);
+
+            store.requestAction = request ->
+                    request.result.completeExceptionally(new ZaffreException(ErrorCode.INVALID_REQUEST, "down"));
+            store.requestAction.accept(requests.getLast());
+            query.operator.releaseMemory();
+
+            if (hasStoreRecovered) {
+                store.requestAction = Request::answer;
+                assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", createKeys(10, 20)));
+            } else {
+                assertLookupFails(query::readRows, "down");
+            }
+            assertThat(store.requests).hasSize(3);
         }
     }
 

@@ -31,6 +31,8 @@ public final class RedisSource implements LookupSource {
     /** The replies of a server that is starting, busy or failing over. Repeating any other error does not help. */
     private static final Pattern TRANSIENT_ERROR =
             Pattern.compile("LOADING|BUSY|CLUSTERDOWN|TRYAGAIN|MASTERDOWN|ERR max number of clients");
+    /** All requests share a connection, so a retry that is near its deadline must not close it by timing out. */
+    private static final Duration MIN_CONNECTION_TIMEOUT = Duration.ofSeconds(5);
 
     private final RedisConfiguration configuration;
     private final RedisConnector connector;
@@ -72,13 +74,16 @@ public final class RedisSource implements LookupSource {
         CompletableFuture<StatefulConnection<byte[], byte[]>> connection = connector.getConnection();
         return connection
                 .thenCompose(open -> new HashReader(open, decoder.listFieldNames()).readHashes(decoder.getRedisKeys()))
-                .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-                .exceptionally(failure -> {
-                    ZaffreException error = translateFailure(failure);
-                    if (error.getCode() != ErrorCode.INVALID_VALUE) {
+                .orTimeout(Math.max(timeout.toNanos(), MIN_CONNECTION_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS)
+                .whenComplete((_, failure) -> {
+                    if (failure != null && translateFailure(failure).getCode() != ErrorCode.INVALID_VALUE) {
                         connector.discardConnection(connection);
                     }
-                    throw error;
+                })
+                .copy()
+                .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionally(failure -> {
+                    throw translateFailure(failure);
                 })
                 .thenApply(hashes -> new LookupResult(UNKNOWN_VERSION, decoder.decodeRows(hashes)));
     }

@@ -4,6 +4,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
@@ -13,6 +14,10 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.lookup.LookupVersions;
+import dev.zaffre.lookup.source.LookupRequest;
+import dev.zaffre.lookup.source.LookupResult;
+import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
@@ -22,6 +27,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -132,6 +138,23 @@ class RedisSourceTest {
         server.close();
 
         assertLookupFails(List.of(1L), "name", "did not answer within lookup.timeout");
+    }
+
+    @Test
+    void aShortTimeoutDoesNotFailTheOtherRequestsOfTheConnection() throws IOException {
+        startServerAndService().runCommands("CLIENT PAUSE 300");
+        LookupRequest request = new LookupRequest(new Projection("profiles", Type.BIGINT, List.of()), 0, true);
+        try (RedisSource source = new RedisSource(configuration);
+                OperatorHarness harness = new OperatorHarness(16);
+                MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            Batch keys = harness.createBatch(List.of(Type.BIGINT), List.of(List.of(1L)));
+
+            var longRequest = source.fetchRows(request, keys, memory, Duration.ofSeconds(30));
+            var shortRequest = source.fetchRows(request, keys, memory, Duration.ofMillis(1));
+
+            assertThatThrownBy(shortRequest::join).hasMessageContaining("no response");
+            assertThat(longRequest.join().getStatus(0)).isEqualTo(LookupResult.ABSENT);
+        }
     }
 
     @Test
