@@ -127,7 +127,8 @@ final class QueryRun implements ClientRun<QueryRecord> {
     private void readFinalStatus(Query query) throws IOException, InterruptedException {
         Deadline releaseDeadline = Deadline.after(RELEASE_TIMEOUT);
         QueryStatus status = query.fetchStatus();
-        Duration delay = POLL_INTERVAL;
+        // A pause that is much longer than the query would let the cores go cold before the next serial query.
+        Duration delay = Duration.ofNanos(Math.min(POLL_INTERVAL.toNanos(), (endNanos - arrival.nanos()) / 2));
         while (isAwaitingRelease(status) && !releaseDeadline.hasPassed()) {
             Deadline.after(delay).limitTo(releaseDeadline).sleepUntilPassed();
             delay = delay.multipliedBy(2);
