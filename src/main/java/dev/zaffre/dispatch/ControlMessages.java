@@ -6,6 +6,7 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.layout.FileCopies;
 import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.WorkerGrid;
+import dev.zaffre.execution.WorkClass;
 import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanStatistics;
@@ -141,6 +142,13 @@ public final class ControlMessages {
 
         public byte[] encode() {
             return RecordCodec.encodeValue(this);
+        }
+
+        public WorkClass getWorkClass() {
+            if (layout.fragments().getFirst().feedsTableImage()) {
+                return WorkClass.SHARED_BUILD;
+            }
+            return small ? WorkClass.SHORT : WorkClass.LONG;
         }
     }
 

@@ -10,6 +10,7 @@ import dev.zaffre.exchange.ExchangeService;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.TaskScheduler;
+import dev.zaffre.execution.WorkClass;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
@@ -60,9 +61,9 @@ public final class TaskHost implements AutoCloseable {
         scheduler.setBurstEndListener(listener);
     }
 
-    /** Creates the tasks of {@code groups}. Those of a large query start at a low priority. The caller starts or cancels them. */
+    /** Creates the tasks of {@code groups}. A large scan makes a SHORT attempt LONG. The caller starts or cancels them. */
     public LocalAttempt createAttempt(
-            String attemptId, List<TaskGroup> groups, NodeBindings bindings, boolean isLarge, boolean isTimed) {
+            String attemptId, List<TaskGroup> groups, NodeBindings bindings, WorkClass workClass, boolean isTimed) {
         lastStartNanos = System.nanoTime();
         long scannedRowCount =
                 groups.stream().mapToLong(TaskGroup::countScannedRows).sum();
@@ -70,7 +71,10 @@ public final class TaskHost implements AutoCloseable {
                 attemptId,
                 batchSize,
                 pool.createContext(),
-                new CpuAccount(isLarge || scannedRowCount > LONG_SCAN_ROW_COUNT),
+                new CpuAccount(
+                        workClass == WorkClass.SHORT && scannedRowCount > LONG_SCAN_ROW_COUNT
+                                ? WorkClass.LONG
+                                : workClass),
                 ioExecutor,
                 spillDirectory);
         LocalAttempt attempt =

@@ -9,22 +9,24 @@ public final class CpuAccount {
     /** A query that is known to be long leaves the interactive levels to others, and soon joins the queue of its kind. */
     private static final long[] LONG_QUERY_LEVEL_LIMITS = {0, 0, 100, 2_000};
 
+    private static final int SHARED_BUILD_LEVEL = 6;
+
     /** The CPU time after which a query goes behind the others of its level. */
     private static final long TURN_NANOS = 5_000_000_000L;
 
     private final AtomicLong usedNanos = new AtomicLong();
     private final long startNanos = System.nanoTime();
     private volatile long turnStartNanos = startNanos;
-    private final long[] levelLimits;
+    private final WorkClass workClass;
     private volatile boolean isStreaming;
 
     /** Creates the account of a query that is not known to be long. */
     public CpuAccount() {
-        this(false);
+        this(WorkClass.SHORT);
     }
 
-    public CpuAccount(boolean isKnownLong) {
-        levelLimits = isKnownLong ? LONG_QUERY_LEVEL_LIMITS : LEVEL_LIMITS;
+    public CpuAccount(WorkClass workClass) {
+        this.workClass = workClass;
     }
 
     /** Returns the System.nanoTime at which the query arrived on this node. */
@@ -41,8 +43,12 @@ public final class CpuAccount {
         return usedNanos.get();
     }
 
-    /** Returns the priority level, from 0, the most urgent, to 5. */
+    /** Returns the priority level: from 0, the most urgent, to 5 for a query, and 6 for a shared build. */
     public int getLevel() {
+        if (workClass == WorkClass.SHARED_BUILD) {
+            return SHARED_BUILD_LEVEL;
+        }
+        long[] levelLimits = workClass == WorkClass.LONG ? LONG_QUERY_LEVEL_LIMITS : LEVEL_LIMITS;
         long usedMillis = usedNanos.get() / 1_000_000;
         int level = 0;
         while (level < levelLimits.length && usedMillis >= levelLimits[level]) {

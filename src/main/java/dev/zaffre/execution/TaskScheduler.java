@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A query is demoted by its {@link CpuAccount} as it uses CPU. The levels that have work share the CPU
  * by weight (stride scheduling), so short queries go first and long ones keep a guaranteed share. Within a level the
  * oldest query runs first, which keeps few queries half done and holding memory; no query waits long, because the older
- * ones leave the level. In the last two levels, which no query leaves, queries take
- * turns of several seconds.
+ * ones leave the level. In levels 4 and 5, which no query leaves, queries take turns of several seconds. Level 6
+ * is for shared builds.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long SHORT_SLICE_NANOS = 1_000_000;
     /** While no interactive task waits, a task keeps its core for longer, and its hash table stays in that core's cache. */
     private static final long LONG_SLICE_NANOS = 10_000_000;
 
-    private static final int[] LEVEL_WEIGHTS = {256, 96, 12, 8, 8, 2};
+    private static final int[] LEVEL_WEIGHTS = {256, 96, 12, 8, 8, 2, 256};
 
     /** The share of the threads' time that interactive tasks may use at their level's full weight. */
     private static final double INTERACTIVE_SHARE = 0.5;

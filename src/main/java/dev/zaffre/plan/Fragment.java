@@ -34,6 +34,11 @@ public record Fragment(
         return root.listSteps();
     }
 
+    /** Returns whether the rows go into the image of a table, which queries share. */
+    public boolean feedsTableImage() {
+        return root instanceof PlanNode.CompressStrings;
+    }
+
     public PlanNode getSource() {
         return listSteps().getFirst();
     }

@@ -132,7 +132,8 @@ final class WorkerAttempt {
                 start.batched() ? SendMode.BATCHED : SendMode.IMMEDIATE);
         LocalAttempt attempt;
         try {
-            attempt = services.host().createAttempt(start.attemptId(), groups, bindings, !spec.small(), spec.timed());
+            attempt = services.host()
+                    .createAttempt(start.attemptId(), groups, bindings, spec.getWorkClass(), spec.timed());
         } catch (RuntimeException e) {
             services.admission().release(taskCount);
             throw e;

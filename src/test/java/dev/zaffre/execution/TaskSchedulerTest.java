@@ -69,6 +69,25 @@ class TaskSchedulerTest {
     }
 
     @Test
+    void aSharedBuildDoesNotWaitForTheTurnOfAnOlderLongQuery() {
+        CpuAccount exportAccount = new CpuAccount(WorkClass.LONG);
+        CpuAccount buildAccount = new CpuAccount(WorkClass.SHARED_BUILD);
+        exportAccount.add(Duration.ofMinutes(1).toNanos());
+        buildAccount.add(Duration.ofMinutes(1).toNanos());
+        long exportTurnStartNanos = exportAccount.getTurnStartNanos();
+        Task export =
+                startTask(exportAccount, _ -> createWaiter(() -> CompletableFuture.completedFuture(null), () -> false));
+
+        assertThat(startTask(buildAccount, _ -> createWaiter(() -> null)).getCompletion())
+                .succeedsWithin(TIMEOUT);
+        export.cancel();
+
+        assertThat(export.getCompletion()).succeedsWithin(TIMEOUT);
+        assertThat(exportAccount.getTurnStartNanos()).isEqualTo(exportTurnStartNanos);
+        assertThat(buildAccount.isInteractive()).isFalse();
+    }
+
+    @Test
     void cancellationFreesMemoryOnlyAfterPendingIo() {
         CompletableFuture<Void> ioStarted = new CompletableFuture<>();
         CompletableFuture<Void> ioMayEnd = new CompletableFuture<>();

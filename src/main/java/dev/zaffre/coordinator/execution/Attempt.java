@@ -24,6 +24,7 @@ import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.WorkClass;
 import dev.zaffre.plan.PlanNode;
 import java.time.Duration;
 import java.util.BitSet;
@@ -99,7 +100,7 @@ final class Attempt {
                 id,
                 root,
                 new RootBindings(request.owner().resultSink()),
-                false,
+                WorkClass.SHORT,
                 request.spec().timed());
     }
 
