@@ -1,6 +1,7 @@
 package dev.zaffre.common;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -34,9 +35,14 @@ public record Configuration(Map<String, String> values) {
                 knownSettings.stream().map(Setting::key).collect(Collectors.toCollection(TreeSet::new));
         for (String key : values.keySet()) {
             if (!knownKeys.contains(key)) {
+                String section = key.substring(0, key.indexOf('.') + 1);
+                List<String> sectionKeys = knownKeys.stream()
+                        .filter(known -> known.startsWith(section))
+                        .toList();
                 throw new ZaffreException(
                         ErrorCode.INVALID_CONFIGURATION,
-                        "Unknown configuration key '" + key + "'. Known keys: " + String.join(", ", knownKeys));
+                        "Unknown configuration key '" + key + "'. Known keys: "
+                                + String.join(", ", sectionKeys.isEmpty() ? knownKeys : sectionKeys));
             }
         }
         knownSettings.forEach(this::get);

@@ -6,7 +6,7 @@ public record NodeAddress(String host, int port) {
     public static NodeAddress parse(String text) {
         int separatorIndex = text.lastIndexOf(':');
         String port = text.substring(separatorIndex + 1);
-        if (separatorIndex < 1 || !port.matches("\\d{1,5}") || Integer.parseInt(port) > 65_535) {
+        if (separatorIndex < 1 || text.contains("/") || !port.matches("\\d{1,5}") || Integer.parseInt(port) > 65_535) {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION, "Invalid address '" + text + "': expected HOST:PORT");
         }

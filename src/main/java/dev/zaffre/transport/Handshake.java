@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * secret use the empty one.
  */
 final class Handshake {
-    static final int PROTOCOL_VERSION = 2;
+    static final int PROTOCOL_VERSION = 3;
     private static final String ALGORITHM = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 

@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 final class UsersFile {
     private static final Pattern LINE =
             Pattern.compile("(?<name>[\\w.@-]{1,64})\\s+(?<role>admin|user)\\s+(?<token>\\S+)");
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final Pattern TOKEN = Pattern.compile("[!-~]{16,1024}");
 
     /** The keys are digests, so the time of a lookup does not depend on how much of a token is right. */
@@ -30,7 +31,7 @@ final class UsersFile {
         this.file = file;
         List<String> lines;
         try {
-            lines = Files.readAllLines(file);
+            lines = Files.readString(file).replace(BYTE_ORDER_MARK, "").lines().toList();
         } catch (IOException e) {
             throw createError("cannot be read: " + e);
         }

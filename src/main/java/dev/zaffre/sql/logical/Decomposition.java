@@ -39,8 +39,6 @@ public record Decomposition(Relation base, List<Expression> conjuncts, Map<Colum
     }
 
     public List<Expression> inlineConjuncts(List<? extends Expression> expressions) {
-        return substitute(expressions, assignments).stream()
-                .flatMap(conjunct -> Scalars.toConjuncts(conjunct).stream())
-                .toList();
+        return Scalars.substituteConjuncts(expressions, assignments);
     }
 }

@@ -138,6 +138,14 @@ public final class Scalars {
                 .toList();
     }
 
+    /** As {@link #substitute}, and splits the resulting predicates into their conjuncts. */
+    public static List<Expression> substituteConjuncts(
+            List<? extends Expression> predicates, Map<ColumnReference, ? extends Expression> replacements) {
+        return substitute(predicates, replacements).stream()
+                .flatMap(predicate -> toConjuncts(predicate).stream())
+                .toList();
+    }
+
     private static Expression replace(Expression expression, Map<ColumnReference, ? extends Expression> replacements) {
         if (expression instanceof Call call) {
             List<Expression> arguments = call.arguments().stream()

@@ -115,8 +115,6 @@ final class JoinGraph {
     }
 
     private List<Expression> inline(List<Expression> predicates) {
-        return substitute(predicates, assignments).stream()
-                .flatMap(predicate -> Scalars.toConjuncts(predicate).stream())
-                .toList();
+        return Scalars.substituteConjuncts(predicates, assignments);
     }
 }

@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.Scalars.FALSE;
 import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.Scalars.not;
 import static dev.zaffre.sql.logical.Scalars.readsOnly;
-import static dev.zaffre.sql.logical.Scalars.substitute;
 
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.plan.Expression;
@@ -50,7 +49,9 @@ final class PredicatePushdown {
                 new Scan(scan.table(), scan.columns(), orderByCost(concatenate(scan.filters(), conjuncts)));
             case Filter filter -> push(filter.input(), concatenate(filter.conjuncts(), conjuncts));
             case Extend extend ->
-                new Extend(push(extend.input(), rewrite(conjuncts, extend.assignments())), extend.assignments());
+                new Extend(
+                        push(extend.input(), Scalars.substituteConjuncts(conjuncts, extend.assignments())),
+                        extend.assignments());
             case Sort sort when sort.limit() == 0 -> Relations.createEmpty(sort, columns);
             case Sort sort when !sort.dropsRows() -> Relations.mapInputs(sort, input -> push(input, conjuncts));
             case Aggregate aggregate when !aggregate.keys().isEmpty() -> pushIntoAggregate(aggregate, conjuncts);
@@ -79,7 +80,7 @@ final class PredicatePushdown {
             for (int j = 0; j < union.columns().size(); j++) {
                 sources.put(union.columns().get(j), union.inputColumns().get(i).get(j));
             }
-            inputs.add(push(union.inputs().get(i), rewrite(conjuncts, sources)));
+            inputs.add(push(union.inputs().get(i), Scalars.substituteConjuncts(conjuncts, sources)));
         }
         return new Union(inputs, union.columns(), union.inputColumns());
     }
@@ -151,12 +152,6 @@ final class PredicatePushdown {
         return Relations.filter(
                 new Join(join.kind(), push(join.left(), onLeft), push(join.right(), onRight), conditions, join.mark()),
                 remaining);
-    }
-
-    private static List<Expression> rewrite(List<Expression> conjuncts, Map<ColumnReference, Expression> replacements) {
-        return substitute(conjuncts, replacements).stream()
-                .flatMap(conjunct -> Scalars.toConjuncts(conjunct).stream())
-                .toList();
     }
 
     /** Puts cheap conjuncts first. Those that can fail stay last and in order, so that their guards precede them. */

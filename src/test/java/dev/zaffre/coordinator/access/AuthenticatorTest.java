@@ -35,7 +35,7 @@ class AuthenticatorTest {
                 .hasMessageContainingAll("access.users_file is required", "0.0.0.0");
 
         Authenticator authenticator =
-                createAuthenticator("0.0.0.0", writeUsers("# ops\n\n ann admin secret-0123456789"));
+                createAuthenticator("0.0.0.0", writeUsers("\uFEFF# ops\n\n ann admin secret-0123456789"));
         HttpRequest request = createRequest("sql.example:8470", null);
         assertFailure(ErrorCode.UNAUTHENTICATED, () -> authenticator.authenticateRequest(request));
         request.headers().set("Authorization", "bearer secret-0123456789");
