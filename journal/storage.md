@@ -85,3 +85,8 @@ majority grants before each change would close both, at the cost of another dura
 unreferenced files until every worker has reported or it has confirmed a change, and a generation is at least the time in
 milliseconds. That assumes that the writer's clock does not go back across its restart, and leaves one gap: a lost change
 that only a worker has which that same change added.
+
+A review found that the clock also let a catalog win that descends from no other. A writer and one worker with empty disks look
+like a new cluster, and after one `table add` the returning workers adopted its catalog and deleted every table. Such nodes
+cannot know of the absent ones, so a catalog now has the random id of its cluster, and catalogs with different ids never
+replace each other. `cluster start` also deleted a table whose source was gone; it now keeps it.

@@ -155,7 +155,13 @@ final class CatalogPublisher {
             stripeIds.put(manifestId, store.writeStripes(manifestId, voterIds.size()));
         }
         CatalogState next = new CatalogState(
-                reserveGeneration(previous), voterIds, drainedWorkerIds, manifestIds, stripeIds, imports);
+                previous.chooseNextClusterId(),
+                reserveGeneration(previous),
+                voterIds,
+                drainedWorkerIds,
+                manifestIds,
+                stripeIds,
+                imports);
         if (voterIds.isEmpty() || !prepareWorkers(workers, previous, next) || !store.advanceTo(next)) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,

@@ -27,23 +27,28 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The tables as one coordinator knows them, and which workers hold their files. Until {@link CatalogRecovery} has a
  * quorum, the coordinator serves no query, changes no table and lets no worker delete a file.
  */
 public final class CoordinatorStorage implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorStorage.class);
     private static final long PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record CachedPlan(ReplicaPlan plan, TableSet tables, long creationNanos) {}
 
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Set<String> refusedWorkerIds = ConcurrentHashMap.newKeySet();
     private final Holdings holdings;
     private final CompletableFuture<Boolean> ready;
     private final String writerId;
@@ -139,6 +144,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     private void registerHandlers(Transport transport, StorageDirectory directory) {
         FileTransfer.registerHandler(transport, directory, executor);
         transport.registerHandler(StorageMessages.REPORT, (connection, report, _) -> {
+            requireSameCluster(connection, report);
             // On the event loop, so that the reports of one worker apply in order.
             holdings.addReport(connection, report);
             return CompletableFuture.supplyAsync(() -> Response.of(answerReport(connection, report)), executor);
@@ -159,8 +165,25 @@ public final class CoordinatorStorage implements AutoCloseable {
         handlers.register(TableAdministration.LIST_TABLES, (_, _) -> listTables());
     }
 
+    /** A worker that was accepted before either node had a catalog is disconnected, and refused when it joins again. */
+    private void requireSameCluster(Connection connection, Report report) {
+        String workerId = connection.getPeer().nodeId();
+        try {
+            store.getState().requireSameCluster("the coordinator", workerId, report.clusterId(), report.generation());
+        } catch (ZaffreException e) {
+            if (refusedWorkerIds.add(workerId)) {
+                LOGGER.error("Refusing a worker: {}", e.getMessage());
+            }
+            if (holdings.findWorker(workerId) != null) {
+                connection.close(e.getMessage());
+            }
+            throw e;
+        }
+    }
+
     private Instructions answerReport(Connection connection, Report report) {
         recovery.adoptCatalog(connection, report.generation());
+        requireSameCluster(connection, report);
         boolean mayDelete = recovery.hasQuorum() && !publisher.isChanging();
         boolean mayDeleteUnreferenced = !mayMissUnconfirmedChange();
         TableSet tables = pins.getCurrent();

@@ -2,6 +2,9 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.CatalogState;
@@ -18,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,14 +37,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a directory of tables to the disks of a stopped cluster on this machine. A table whose source files have not
- * changed since the last import keeps its state, also if a table command has replaced or dropped it since.
+ * changed since the last import keeps its state, also if a table command has replaced or dropped it since. So does a
+ * table whose source is gone or unreadable, because the cluster may have its only copies.
  */
 public final class LocalImport {
     private record ImportedTable(
             String name,
-            Import source,
+            @Nullable Import source,
             @Nullable String manifestId,
-            @Nullable String failure) {}
+            @Nullable String warning) {}
 
     private interface IoAction<T> {
         void apply(T item) throws IOException;
@@ -61,22 +67,25 @@ public final class LocalImport {
     }
 
     /**
-     * Imports each subdirectory of {@code dataDirectory} as a table. Returns a message for each table that could not be
-     * read; queries on such a table fail with DATA_CORRUPT, and the other tables work.
+     * Imports each subdirectory and each Parquet file of {@code dataDirectory} as a table. Returns a warning for each table
+     * whose source could not be read. Unless it has a stored version, queries on such a table fail with DATA_CORRUPT.
      */
     public List<String> importTables(Path dataDirectory, Set<String> skippedTableNames) {
-        CatalogState previous = nodes.stream()
-                .map(StorageDirectory::readCatalog)
-                .max(Comparator.comparingLong(CatalogState::generation))
-                .orElseThrow();
+        CatalogState previous = readNewestCatalog();
+        Map<String, Path> sourcesByName = listSources(dataDirectory, previous);
+        Set<String> names = new TreeSet<>(
+                Sets.union(sourcesByName.keySet(), previous.imports().keySet()));
+        names.removeIf(name -> skippedTableNames.stream().anyMatch(name::equalsIgnoreCase));
         try {
-            List<ImportedTable> tables = listTableDirectories(dataDirectory, skippedTableNames).parallelStream()
-                    .map(directory -> importTable(directory, previous))
+            List<ImportedTable> tables = List.copyOf(names).parallelStream()
+                    .map(name -> sourcesByName.containsKey(name)
+                            ? importTable(name, requireNonNull(sourcesByName.get(name)), previous)
+                            : keepTable(name, previous, dataDirectory + " lacks it; `zaffre table drop` removes it."))
                     .toList();
             publishCatalog(previous, tables);
             return tables.stream()
-                    .filter(table -> table.failure() != null)
-                    .map(table -> "Table " + table.name() + " cannot be queried. " + table.failure())
+                    .map(ImportedTable::warning)
+                    .filter(Objects::nonNull)
                     .toList();
         } catch (IOException | UncheckedIOException e) {
             throw new ZaffreException(
@@ -84,28 +93,54 @@ public final class LocalImport {
         }
     }
 
-    private static List<Path> listTableDirectories(Path dataDirectory, Set<String> skippedTableNames) {
+    private CatalogState readNewestCatalog() {
+        Map<StorageDirectory, CatalogState> catalogs = Maps.toMap(nodes, StorageDirectory::readCatalog);
+        Map.Entry<StorageDirectory, CatalogState> newest = Collections.max(
+                catalogs.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(CatalogState::generation)));
+        catalogs.forEach((node, catalog) -> newest.getValue()
+                .requireSameCluster(
+                        newest.getKey().toString(), node.toString(), catalog.clusterId(), catalog.generation()));
+        return newest.getValue();
+    }
+
+    /** Returns the sources by table name, in the spelling of {@code previous}. A directory hides a file of its name. */
+    private static Map<String, Path> listSources(Path dataDirectory, CatalogState previous) {
+        Map<String, Path> sources = new HashMap<>();
         try (Stream<Path> paths = Files.list(dataDirectory)) {
-            return paths.filter(path -> Files.isDirectory(path) && !SourceTable.isHidden(path))
-                    .filter(path -> skippedTableNames.stream().noneMatch(getTableName(path)::equalsIgnoreCase))
-                    .sorted()
-                    .toList();
+            for (Path path : paths.filter(path -> !SourceTable.isHidden(path)).toList()) {
+                if (Files.isDirectory(path)) {
+                    sources.put(path.getFileName().toString(), path);
+                } else if (MoreFiles.getFileExtension(path).equalsIgnoreCase("parquet")) {
+                    sources.putIfAbsent(MoreFiles.getNameWithoutExtension(path), path);
+                }
+            }
         } catch (IOException e) {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION, "Cannot list the data directory " + dataDirectory + ": " + e, e);
         }
+        for (String name : List.copyOf(sources.keySet())) {
+            previous.findTableName(name)
+                    .filter(storedName -> !sources.containsKey(storedName))
+                    .ifPresent(storedName -> sources.put(storedName, sources.remove(name)));
+        }
+        return sources;
     }
 
-    private static String getTableName(Path directory) {
-        return String.valueOf(directory.getFileName());
+    /** Returns the table as it is stored; without a manifest if it has no readable version. */
+    private ImportedTable keepTable(String name, CatalogState previous, String reason) {
+        String manifestId = previous.manifestIds().get(name);
+        Import last = previous.imports().get(name);
+        return manifestId == null || findReadableManifest(manifestId, previous) == null
+                ? new ImportedTable(name, null, null, null)
+                : new ImportedTable(name, last, manifestId, "Table " + name + " keeps its stored version. " + reason);
     }
 
-    private ImportedTable importTable(Path directory, CatalogState previous) {
-        String name = getTableName(directory);
+    private ImportedTable importTable(String name, Path source, CatalogState previous) {
         String fingerprint = "";
         Manifest manifest;
+        String warning = null;
         try {
-            fingerprint = computeFingerprint(directory);
+            fingerprint = computeFingerprint(source);
             Import last = previous.imports().get(name);
             String currentId = previous.manifestIds().get(name);
             if (last != null
@@ -113,19 +148,20 @@ public final class LocalImport {
                     && (!last.manifestId().equals(currentId) || isComplete(last.manifestId(), previous))) {
                 return new ImportedTable(name, last, currentId, null);
             }
-            manifest = copyTable(SourceTable.open(name, directory));
+            manifest = copyTable(SourceTable.open(name, source));
         } catch (ZaffreException e) {
+            ImportedTable kept = keepTable(name, previous, e.getMessage());
+            if (kept.manifestId() != null) {
+                return kept;
+            }
             manifest = Manifest.ofFailure(name, e.getMessage());
+            warning = "Table " + name + " cannot be queried. " + e.getMessage();
         }
         try {
             byte[] bytes = MetadataCodec.encode(manifest);
             String manifestId = ContentHash.compute(bytes);
             newManifestsById.put(manifestId, bytes);
-            return new ImportedTable(
-                    name,
-                    new Import(fingerprint, manifestId),
-                    manifestId,
-                    manifest.schema().failure());
+            return new ImportedTable(name, new Import(fingerprint, manifestId), manifestId, warning);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -160,13 +196,8 @@ public final class LocalImport {
 
     /** Returns whether the manifest has the placement of this import, and every copy exists. */
     private boolean isComplete(String manifestId, CatalogState previous) {
-        Manifest manifest;
-        try {
-            manifest = MetadataCodec.decode(findManifest(manifestId, previous), Manifest.class);
-        } catch (IOException e) {
-            return false;
-        }
-        return manifest.schema().failure() == null
+        Manifest manifest = findReadableManifest(manifestId, previous);
+        return manifest != null
                 && assignWorkers(manifest).equals(manifest)
                 && manifest.entries().stream()
                         .allMatch(entry -> entry.workerIds().stream().allMatch(id -> hasCopy(id, entry)));
@@ -182,6 +213,15 @@ public final class LocalImport {
         return data.length() == entry.size()
                 && data.lastModified() <= index.lastModified()
                 && directory.readIndex(entry.fileId()) != null;
+    }
+
+    private @Nullable Manifest findReadableManifest(String manifestId, CatalogState previous) {
+        try {
+            Manifest manifest = MetadataCodec.decode(findManifest(manifestId, previous), Manifest.class);
+            return manifest.schema().failure() == null ? manifest : null;
+        } catch (IOException e) {
+            return null;
+        }
     }
 
     private byte[] findManifest(String manifestId, CatalogState previous) throws IOException {
@@ -204,7 +244,9 @@ public final class LocalImport {
         previous.imports().forEach((name, last) -> manifestIds.remove(name, last.manifestId()));
         Map<String, Import> imports = new HashMap<>();
         for (ImportedTable table : tables) {
-            imports.put(table.name(), table.source());
+            if (table.source() != null) {
+                imports.put(table.name(), table.source());
+            }
             if (table.manifestId() != null) {
                 manifestIds.put(table.name(), table.manifestId());
             }
@@ -220,6 +262,7 @@ public final class LocalImport {
         }
         writeCatalog(
                 new CatalogState(
+                        previous.chooseNextClusterId(),
                         previous.generation() + 1,
                         List.copyOf(workers.keySet()),
                         Set.of(),

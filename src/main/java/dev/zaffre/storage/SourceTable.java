@@ -67,8 +67,10 @@ public final class SourceTable {
         return open(String.valueOf(directory.toAbsolutePath().normalize().getFileName()), directory);
     }
 
-    static SourceTable open(String name, Path directory) {
-        List<Path> paths = listFiles(directory);
+    /** {@code source} is a directory or one file. */
+    static SourceTable open(String name, Path source) {
+        List<Path> paths = listFiles(source);
+        Path directory = Files.isDirectory(source) ? source : source.resolveSibling("");
         if (paths.isEmpty()) {
             throw new ZaffreException(ErrorCode.DATA_CORRUPT, "Directory " + directory + " has no Parquet files");
         }
@@ -79,10 +81,10 @@ public final class SourceTable {
         return new SourceTable(name, files);
     }
 
-    /** Returns the data files below {@code directory}, in table order. */
+    /** Returns the data files below {@code directory} in table order, or that path if it is a file. */
     static List<Path> listFiles(Path directory) {
-        if (!Files.isDirectory(directory)) {
-            throw new ZaffreException(ErrorCode.INVALID_REQUEST, directory + " is not a directory");
+        if (!Files.isDirectory(directory) && !Files.isRegularFile(directory)) {
+            throw new ZaffreException(ErrorCode.INVALID_REQUEST, directory + " is not a directory or a file");
         }
         try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
             return paths.filter(path -> !Files.isDirectory(path))

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -78,15 +79,13 @@ final class TableWriter {
                     ErrorCode.INVALID_REQUEST,
                     "Invalid table name '" + name + "': expected 1 to 128 characters without a slash");
         }
-        List<String> matches = state.manifestIds().keySet().stream()
-                .filter(name::equalsIgnoreCase)
-                .toList();
-        if (matches.isEmpty() != (change.action() == Action.ADD)) {
+        Optional<String> storedName = state.findTableName(name);
+        if (storedName.isEmpty() != (change.action() == Action.ADD)) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
-                    "Table " + name + (matches.isEmpty() ? " does not exist" : " already exists"));
+                    "Table " + name + (storedName.isEmpty() ? " does not exist" : " already exists"));
         }
-        return matches.isEmpty() || matches.contains(name) ? name : matches.getFirst();
+        return storedName.orElse(name);
     }
 
     /** Returns the manifest of a new version, once each worker has stored the files that it assigns. */

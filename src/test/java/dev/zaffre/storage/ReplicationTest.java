@@ -82,6 +82,47 @@ class ReplicationTest {
     }
 
     @Test
+    void importKeepsATableWhoseSourceIsUnreadableOrGone() throws IOException {
+        Files.writeString(cluster.getDataDirectory().resolve("t/part-0.parquet"), "text");
+        assertThat(cluster.importTables(3, 2)).singleElement().asString().contains("t keeps", "t/part-0.parquet");
+        cluster.eraseDisk("data/t");
+        assertThat(cluster.importTables(3, 2)).singleElement().asString().contains("t keeps", "table drop");
+
+        cluster.startNodes(3);
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
+    @Test
+    void aFileInTheDataDirectoryIsATableWhoseNameIgnoresCase() throws IOException {
+        cluster.eraseDisk("data/t");
+        DuckDb.writeParquet(cluster.getDataDirectory().resolve("T.parquet"), "SELECT 7 AS id");
+
+        assertThat(cluster.importTables(3, 2)).isEmpty();
+
+        cluster.startNodes(3);
+        assertThat(listTableNames(cluster.getWriter())).containsExactly("t");
+        assertThat(cluster.readTable("t")).containsExactly(List.of(7L));
+    }
+
+    @Test
+    void aClusterThatEmptyNodesFoundedDoesNotReplaceTheTablesOfTheOthers() throws IOException {
+        cluster.setSetting("storage.recovery_timeout", "100ms");
+        cluster.eraseDisk(WRITER);
+        cluster.eraseDisk("worker-0");
+        cluster.startNodes(1);
+        changeTable(Action.ADD, "u", 1_000);
+
+        assertFails(() -> cluster.startWorker("worker-1"), ErrorCode.INVALID_CONFIGURATION, "worker-1 has the tables");
+        cluster.close();
+        assertFails(() -> cluster.importTables(3, 2), ErrorCode.INVALID_CONFIGURATION, "has the tables of cluster");
+
+        cluster.eraseDisk(WRITER);
+        cluster.eraseDisk("worker-0");
+        cluster.startNodes(3);
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
+    @Test
     void workerWithAnEmptyOrDamagedDiskCopiesItsFilesBeforeItIsCaughtUp() throws IOException {
         cluster.startNodes(3);
         cluster.stopNode("worker-0");

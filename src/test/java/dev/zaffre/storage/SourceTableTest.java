@@ -159,6 +159,13 @@ class SourceTableTest {
     }
 
     @Test
+    void aPartitionValueOfMoreThanTwoDigitsKeepsItsLeadingZeros() {
+        DuckDb.writeParquet(directory.resolve("month=01/zip=00501/a.parquet"), "SELECT 7 AS x");
+
+        assertThat(readRows(SourceTable.open(directory))).containsExactly(List.of(7L, 1L, "00501"));
+    }
+
+    @Test
     void conflictingSchemasNameBothFiles() {
         DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS x");
         DuckDb.writeParquet(directory.resolve("b.parquet"), "SELECT 'one' AS x");

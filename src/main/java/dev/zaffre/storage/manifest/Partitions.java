@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** The columns that Hive-style {@code column=value} directories add to the files below them. */
 public final class Partitions {
     private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
-    private static final Pattern INTEGER = Pattern.compile("-?\\d{1,18}");
+    /** The leading zero of a month or an hour is padding, but that of a longer value, such as a postal code, is data. */
+    private static final Pattern INTEGER = Pattern.compile("-?(\\d{1,2}|[1-9]\\d{2,17})");
+
     private static final Pattern PERCENT_WITHOUT_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
 
     private Partitions() {}

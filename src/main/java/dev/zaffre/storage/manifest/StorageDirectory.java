@@ -159,6 +159,11 @@ public final class StorageDirectory {
         }
     }
 
+    @Override
+    public String toString() {
+        return root.toString();
+    }
+
     private List<String> listNames() throws IOException {
         try (Stream<Path> paths = Files.list(Files.createDirectories(root))) {
             return paths.map(path -> path.getFileName().toString()).toList();

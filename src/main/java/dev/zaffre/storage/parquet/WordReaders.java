@@ -186,8 +186,10 @@ final class WordReaders {
         switch (column.format()) {
             case TIMESTAMP_INT96 -> {
                 for (int index = 0; index < count; index++) {
-                    words[index] = (bytes.getInt(offsets[index] + 8) - JULIAN_EPOCH_DAY) * MICROS_PER_DAY
-                            + Math.floorDiv(bytes.getLong(offsets[index]), 1_000);
+                    long day = (long) bytes.getInt(offsets[index] + 8) - JULIAN_EPOCH_DAY;
+                    words[index] = Math.addExact(
+                            Math.multiplyExact(day, MICROS_PER_DAY),
+                            Math.floorDiv(bytes.getLong(offsets[index]), 1_000));
                 }
             }
             case FLOAT16 -> {

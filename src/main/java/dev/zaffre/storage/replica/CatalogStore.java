@@ -76,6 +76,7 @@ public final class CatalogStore {
         }
         CatalogState remote = MetadataCodec.decode(
                 FileTransfer.downloadBytes(source, StorageDirectory.CATALOG_NAME), CatalogState.class);
+        state.requireSameCluster("this node", source.getPeer().nodeId(), remote.clusterId(), remote.generation());
         pullStripes(listOwnStripeIds.apply(remote), findSources.apply(remote));
         advanceTo(remote);
     }

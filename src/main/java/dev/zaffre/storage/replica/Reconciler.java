@@ -2,6 +2,7 @@ package dev.zaffre.storage.replica;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.StorageMessages.FileCopy;
 import dev.zaffre.storage.replica.StorageMessages.Instructions;
@@ -148,9 +149,11 @@ public final class Reconciler {
     }
 
     private Report createReport() {
+        CatalogState state = catalog.getState();
         return new Report(
                 transport.getAddress(),
-                catalog.getState().generation(),
+                state.clusterId(),
+                state.generation(),
                 catalog.getReservedGeneration(),
                 files.listHeldFileIds(),
                 files.listDamagedFileIds());

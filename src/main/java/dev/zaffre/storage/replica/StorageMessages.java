@@ -50,6 +50,7 @@ public final class StorageMessages {
      */
     public record Report(
             NodeAddress address,
+            long clusterId,
             long generation,
             long reservedGeneration,
             Set<Long> heldFileIds,
