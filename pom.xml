@@ -301,6 +301,7 @@
           <proc>none</proc>
           <compilerArgs>
             <arg>--add-modules=jdk.incubator.vector</arg>
+            <arg>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</arg>
           </compilerArgs>
         </configuration>
       </plugin>

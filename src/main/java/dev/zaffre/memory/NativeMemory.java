@@ -1,12 +1,9 @@
 package dev.zaffre.memory;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import jdk.internal.misc.Unsafe;
 
 /**
  * Unchecked, unaligned, little-endian access by absolute address. Prefer {@link Buffer}, which checks bounds; this
@@ -16,50 +13,53 @@ public final class NativeMemory {
     /** The whole address space. As a constant, it lets the JIT compiler remove the scope and bounds checks. */
     public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+    /** A {@link MemorySegment} access has a deep call tree, which each caller compiles again; journal/jit.md. */
+    private static final Unsafe UNSAFE = Unsafe.getUnsafe();
+
     private NativeMemory() {}
 
     public static byte getByte(long address) {
-        return ALL.get(JAVA_BYTE, address);
+        return UNSAFE.getByte(null, address);
     }
 
     public static void setByte(long address, byte value) {
-        ALL.set(JAVA_BYTE, address, value);
+        UNSAFE.putByte(null, address, value);
     }
 
     public static short getShort(long address) {
-        return ALL.get(JAVA_SHORT_UNALIGNED, address);
+        return UNSAFE.getShort(null, address);
     }
 
     public static void setShort(long address, short value) {
-        ALL.set(JAVA_SHORT_UNALIGNED, address, value);
+        UNSAFE.putShort(null, address, value);
     }
 
     public static int getInt(long address) {
-        return ALL.get(JAVA_INT_UNALIGNED, address);
+        return UNSAFE.getInt(null, address);
     }
 
     public static void setInt(long address, int value) {
-        ALL.set(JAVA_INT_UNALIGNED, address, value);
+        UNSAFE.putInt(null, address, value);
     }
 
     public static long getLong(long address) {
-        return ALL.get(JAVA_LONG_UNALIGNED, address);
+        return UNSAFE.getLong(null, address);
     }
 
     public static void setLong(long address, long value) {
-        ALL.set(JAVA_LONG_UNALIGNED, address, value);
+        UNSAFE.putLong(null, address, value);
     }
 
     public static double getDouble(long address) {
-        return ALL.get(JAVA_DOUBLE_UNALIGNED, address);
+        return UNSAFE.getDouble(null, address);
     }
 
     public static void setDouble(long address, double value) {
-        ALL.set(JAVA_DOUBLE_UNALIGNED, address, value);
+        UNSAFE.putDouble(null, address, value);
     }
 
     public static void copy(long sourceAddress, long targetAddress, long byteCount) {
-        MemorySegment.copy(ALL, sourceAddress, ALL, targetAddress, byteCount);
+        UNSAFE.copyMemory(sourceAddress, targetAddress, byteCount);
     }
 
     public static void copyFromArray(byte[] source, int sourceOffset, long targetAddress, int byteCount) {
