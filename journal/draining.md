@@ -29,6 +29,15 @@ nothing. The first version of the drain balanced each replica index alone. With 
 worker 450 of 1,200 copies instead of 400, because a neighbour that holds the second replica cannot take the first. It now
 chooses the workers by their total and then orders them, which costs no copy.
 
+Both commands first ignored the copy sets, so an added worker shared files with every other one. Now a first copy still moves
+anywhere, and the others follow it. Moving only among neighbours would copy less, but would leave four workers with a quarter
+more to scan, and a query waits for its slowest worker. By calculation, two replicas cost 3 copies for every 2 before; in
+`RebalancerTest` it is never more than twice as many, and no more than before with up to five workers.
+
+The same replacement lets a table change continue when a worker dies. Repeating the whole change was simpler, but would move
+nearly every file, and with `--on-workers` would publish a table without the dead worker's shard. That already happened for a
+worker that was down beforehand, and is now refused.
+
 Two older faults showed on reading the code:
 
 - A split went to `sortedHolders[splitId % n]`. For files of one split on 4 workers, the shares work out to 1, 0, 2 and 1

@@ -65,5 +65,5 @@ The last week of a 20M-row shard is in one file, so its load moves to only two n
 
 By the sizes of its objects, a coordinator keeps about 2 KB for each file and 60 bytes for each split. 60 TB in files of
 256 MB (240,000 files, 14M to 57M splits) then needs 1.3 to 3.9 GB of heap, above the default of 2 GB; this is modelled. A selective
-scan still makes the coordinator prune all splits. `add-worker` and `drain` do not keep to the copy sets. The effect of
+scan still makes the coordinator prune all splits. The effect of
 `storage.repair_rate` on dashboards is unmeasured.

@@ -47,6 +47,7 @@ final class CatalogPublisher {
     static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogPublisher.class);
+    private static final int MAX_REPETITION_COUNT = 8;
     private static final int MAX_LISTED_WORKER_COUNT = 5;
 
     /** Copies files and publishes the successor of {@code state}. */
@@ -102,8 +103,25 @@ final class CatalogPublisher {
     /** Returns the connected workers that may be assigned files. */
     List<Worker> listEligibleWorkers(Set<String> drainedWorkerIds) {
         return holdings.listWorkers().stream()
-                .filter(worker -> !drainedWorkerIds.contains(worker.id()))
+                .filter(worker -> worker.connection().isOpen() && !drainedWorkerIds.contains(worker.id()))
                 .toList();
+    }
+
+    /** Runs a step that precedes the publication, and again whenever it fails while a worker is lost. */
+    <T> T repeatAfterWorkerLoss(Set<String> drainedWorkerIds, Function<List<Worker>, T> runOnEligibleWorkers) {
+        for (int repetitionCount = 0; ; repetitionCount++) {
+            List<Worker> workers = holdings.listWorkers();
+            try {
+                return runOnEligibleWorkers.apply(listEligibleWorkers(drainedWorkerIds));
+            } catch (ZaffreException e) {
+                if (repetitionCount == MAX_REPETITION_COUNT
+                        || workers.stream()
+                                .allMatch(worker -> worker.connection().isOpen())) {
+                    throw e;
+                }
+                LOGGER.warn("A change continues with the remaining workers: {}", e.getMessage());
+            }
+        }
     }
 
     /** Blocks until each of {@code workers} has stored the files that {@code entries} assign to it. */

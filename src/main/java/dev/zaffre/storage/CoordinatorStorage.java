@@ -150,7 +150,7 @@ public final class CoordinatorStorage implements AutoCloseable {
             return CompletableFuture.supplyAsync(() -> Response.of(answerReport(connection, report)), executor);
         });
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
-        TableWriter tables = new TableWriter(transport.getAddress(), directory, store, pins, publisher);
+        TableWriter tables = new TableWriter(transport.getAddress(), directory, store, pins, holdings, publisher);
         PlacementWriter placement = new PlacementWriter(pins, holdings, publisher);
         handlers.register(TableAdministration.CHANGE_TABLE, (_, change) -> {
             changeCatalog(state -> tables.applyChange(change, state));

@@ -16,6 +16,7 @@ import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,11 @@ import java.util.function.Function;
  * query either started before it, and the earlier copies outlive that query, or sees all of it.
  */
 final class PlacementWriter {
+    /** Is given the files in table order. */
+    private interface Placement {
+        List<String> selectWorkers(Manifest.Entry entry);
+    }
+
     private final TablePins pins;
     private final Holdings holdings;
     private final CatalogPublisher publisher;
@@ -41,21 +47,20 @@ final class PlacementWriter {
 
     /** See {@link WorkerAdministration#ADD_WORKER}. A file without a live copy keeps its workers. */
     WorkerShare addWorker(String workerId, CatalogState state) throws IOException {
-        if (holdings.findWorker(workerId) == null) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST,
-                    "Worker %s is not connected. Connected workers: %s"
-                            .formatted(workerId, getIds(holdings.listWorkers())));
-        }
         Set<String> drainedIds = new HashSet<>(state.drainedWorkerIds());
         drainedIds.remove(workerId);
-        Rebalancer rebalancer = new Rebalancer();
-        reassignFiles(
-                state,
-                drainedIds,
-                entry -> holdings.getHolders(entry.fileId()).isEmpty()
-                        ? rebalancer.recordFile(entry.workerIds())
-                        : rebalancer.includeWorker(entry.workerIds(), workerId));
+        reassignFiles(state, drainedIds, eligibleIds -> {
+            if (!eligibleIds.contains(workerId)) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "Worker %s is not connected. Connected workers: %s"
+                                .formatted(workerId, getIds(holdings.listWorkers())));
+            }
+            Rebalancer rebalancer = new Rebalancer(eligibleIds);
+            return entry -> holdings.getHolders(entry.fileId()).isEmpty()
+                    ? rebalancer.recordFile(entry.workerIds())
+                    : rebalancer.includeWorker(entry.workerIds(), workerId);
+        });
         List<Manifest.Entry> entries = listAssignedFiles(workerId);
         return new WorkerShare(
                 entries.size(),
@@ -103,12 +108,15 @@ final class PlacementWriter {
     private void evacuateWorker(String workerId, CatalogState state) throws IOException {
         Set<String> drainedIds = new HashSet<>(state.drainedWorkerIds());
         drainedIds.add(workerId);
-        List<String> eligibleIds = getIds(publisher.listEligibleWorkers(drainedIds));
+        reassignFiles(state, drainedIds, eligibleIds -> createEvacuation(workerId, eligibleIds));
+    }
+
+    private Placement createEvacuation(String workerId, List<String> eligibleIds) {
         if (eligibleIds.isEmpty()) {
             throw createRefusal(workerId, "no other worker is connected");
         }
-        Rebalancer rebalancer = new Rebalancer();
-        reassignFiles(state, drainedIds, entry -> {
+        Rebalancer rebalancer = new Rebalancer(eligibleIds);
+        return entry -> {
             List<String> assignedIds = entry.workerIds();
             List<String> holders = holdings.getHolders(entry.fileId());
             if (!assignedIds.contains(workerId) && !holders.contains(workerId)) {
@@ -123,21 +131,30 @@ final class PlacementWriter {
                         "%s needs %d replicas, but only %s would remain connected. Add a worker first"
                                 .formatted(entry.name(), assignedIds.size(), eligibleIds));
             }
-            return rebalancer.replaceWorkers(assignedIds, eligibleIds);
-        });
+            return rebalancer.replaceWorkers(assignedIds);
+        };
     }
 
-    /** Applies {@code selectWorkers} to the files in table order, copies those that move, and publishes any change. */
+    /** Moves the files as a placement on the eligible workers says, and publishes any change. */
     private void reassignFiles(
-            CatalogState state, Set<String> drainedIds, Function<Manifest.Entry, List<String>> selectWorkers)
+            CatalogState state, Set<String> drainedIds, Function<List<String>, Placement> createPlacement)
             throws IOException {
+        pins.activateStoredCatalog();
+        Collection<Manifest> manifests = publisher.repeatAfterWorkerLoss(
+                drainedIds, workers -> copyMovedFiles(createPlacement.apply(getIds(workers)), workers));
+        if (!manifests.isEmpty() || !drainedIds.equals(state.drainedWorkerIds())) {
+            publisher.publishRevisions(state, manifests, getIds(publisher.listEligibleWorkers(drainedIds)), drainedIds);
+        }
+    }
+
+    /** Returns the manifests that change. */
+    private Collection<Manifest> copyMovedFiles(Placement placement, List<Worker> workers) {
         Map<String, Manifest> changedManifests = new HashMap<>();
         List<Manifest.Entry> copies = new ArrayList<>();
-        pins.activateStoredCatalog();
         for (Manifest manifest : pins.getCurrent().listManifests()) {
             List<Manifest.Entry> entries = new ArrayList<>();
             for (Manifest.Entry entry : manifest.entries()) {
-                List<String> workerIds = selectWorkers.apply(entry);
+                List<String> workerIds = placement.selectWorkers(entry);
                 entries.add(entry.withWorkerIds(workerIds));
                 if (!workerIds.equals(entry.workerIds())) {
                     copies.add(entry.withWorkerIds(listCopyTargets(entry, workerIds)));
@@ -145,12 +162,10 @@ final class PlacementWriter {
                 }
             }
         }
-        if (changedManifests.isEmpty() && drainedIds.equals(state.drainedWorkerIds())) {
-            return;
+        if (!copies.isEmpty()) {
+            publisher.copyFiles(copies, workers, holdings::listSources);
         }
-        copyFiles(copies, drainedIds);
-        publisher.publishRevisions(
-                state, changedManifests.values(), getIds(publisher.listEligibleWorkers(drainedIds)), drainedIds);
+        return changedManifests.values();
     }
 
     /** A newly assigned worker is a target even if it has a copy, because it may be about to delete that as surplus. */
@@ -160,15 +175,6 @@ final class PlacementWriter {
                 .filter(id ->
                         !entry.workerIds().contains(id) || (!holders.contains(id) && holdings.findWorker(id) != null))
                 .toList();
-    }
-
-    private void copyFiles(List<Manifest.Entry> copies, Set<String> drainedIds) {
-        List<Worker> workers = publisher.listEligibleWorkers(drainedIds);
-        Set<String> connectedIds = Set.copyOf(getIds(workers));
-        if (!copies.stream().allMatch(copy -> connectedIds.containsAll(copy.workerIds()))) {
-            throw new ZaffreException(ErrorCode.WORKER_LOST, "A worker disconnected meanwhile; no file was moved");
-        }
-        publisher.copyFiles(copies, workers, holdings::listSources);
     }
 
     private List<Manifest.Entry> listAssignedFiles(String workerId) {

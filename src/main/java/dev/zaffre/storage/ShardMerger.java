@@ -2,8 +2,11 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.CopySets;
@@ -13,6 +16,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +44,19 @@ final class ShardMerger {
                         .computeIfAbsent(entry.fileId(), _ -> new ArrayList<>())
                         .add(index);
             }
+        }
+    }
+
+    /** Throws if one of {@code expectedIds} has no shard, unless several workers all see the same files. */
+    void requireEveryShard(Set<String> expectedIds) {
+        Set<String> absentIds = new TreeSet<>(Sets.difference(expectedIds, Set.copyOf(workerIds)));
+        boolean isSharedDirectory = shards.size() > 1
+                && shards.stream().allMatch(shard -> shard.entries().size() == entriesByFileId.size());
+        if (!absentIds.isEmpty() && !isSharedDirectory) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "The table would lack the files on the absent workers " + absentIds
+                            + ". Start or drain them first");
         }
     }
 

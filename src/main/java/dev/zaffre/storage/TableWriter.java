@@ -4,6 +4,7 @@ import static dev.zaffre.storage.CatalogPublisher.getIds;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
@@ -13,20 +14,24 @@ import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestIndex;
+import dev.zaffre.storage.manifest.Rebalancer;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.CatalogStore;
+import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Adds, replaces and drops tables. */
 final class TableWriter {
@@ -37,6 +42,7 @@ final class TableWriter {
     private final StorageDirectory directory;
     private final CatalogStore store;
     private final TablePins pins;
+    private final Holdings holdings;
     private final CatalogPublisher publisher;
 
     TableWriter(
@@ -44,11 +50,13 @@ final class TableWriter {
             StorageDirectory directory,
             CatalogStore store,
             TablePins pins,
+            Holdings holdings,
             CatalogPublisher publisher) {
         this.ownAddress = ownAddress;
         this.directory = directory;
         this.store = store;
         this.pins = pins;
+        this.holdings = holdings;
         this.publisher = publisher;
     }
 
@@ -93,31 +101,65 @@ final class TableWriter {
         List<Worker> workers = publisher.listEligibleWorkers(state.drainedWorkerIds());
         int replicaCount = chooseReplicaCount(source, workers.size(), state);
         if (source.onWorkers()) {
-            return importShards(new DirectoryImport(name, source.directory()), workers, replicaCount);
+            return importShards(new DirectoryImport(name, source.directory()), state, workers, replicaCount);
         }
         SourceTable table = SourceTable.open(name, Path.of(source.directory()));
         Manifest manifest = CopySets.assignRoundRobin(table.createManifest(), getIds(workers), replicaCount);
         for (SourceFile file : table.getFiles()) {
             directory.writeLink(file.getIndex(), file.path());
         }
-        publisher.copyFiles(manifest.entries(), workers, _ -> List.of(ownAddress));
-        return manifest;
+        return publisher.repeatAfterWorkerLoss(
+                state.drainedWorkerIds(), targets -> storeReplicas(manifest, targets, _ -> List.of(ownAddress)));
     }
 
-    private Manifest importShards(DirectoryImport request, List<Worker> workers, int replicaCount) {
-        List<Manifest> shards = publisher.callWorkers(workers, StorageMessages.IMPORT_DIRECTORY, _ -> request);
-        Manifest manifest = new ShardMerger(getIds(workers), shards).mergeShards(replicaCount);
-        Map<Long, String> sourceIdsByFileId = manifest.entries().stream()
-                .collect(Collectors.toMap(
-                        Manifest.Entry::fileId, entry -> entry.workerIds().getFirst()));
-        Map<String, Worker> workersById = Maps.uniqueIndex(workers, Worker::id);
-        LongFunction<Worker> getSource = fileId -> requireNonNull(workersById.get(sourceIdsByFileId.get(fileId)));
-        publisher.copyFiles(
-                manifest.entries(),
-                workers,
-                fileId -> List.of(getSource.apply(fileId).report().address()));
-        return manifest.withSample(
-                new StatisticsCollector(publisher, manifest, entry -> getSource.apply(entry.fileId())).collectSample());
+    private Manifest importShards(DirectoryImport request, CatalogState state, List<Worker> workers, int replicaCount) {
+        Set<String> expectedIds = Sets.union(Set.copyOf(state.workerIds()), Set.copyOf(getIds(workers)));
+        Manifest merged = publisher.repeatAfterWorkerLoss(state.drainedWorkerIds(), importers -> {
+            requireWorkers(replicaCount, importers.size());
+            List<Manifest> shards = publisher.callWorkers(importers, StorageMessages.IMPORT_DIRECTORY, _ -> request);
+            ShardMerger merger = new ShardMerger(getIds(importers), shards);
+            merger.requireEveryShard(expectedIds);
+            return merger.mergeShards(replicaCount);
+        });
+        ManifestIndex index = new ManifestIndex(merged);
+        return publisher.repeatAfterWorkerLoss(state.drainedWorkerIds(), targets -> {
+            Manifest stored =
+                    storeReplicas(merged, targets, fileId -> listSources(requireNonNull(index.findEntry(fileId))));
+            Map<String, Worker> targetsById = Maps.uniqueIndex(targets, Worker::id);
+            StatisticsCollector collector = new StatisticsCollector(
+                    publisher,
+                    stored,
+                    entry -> requireNonNull(targetsById.get(entry.workerIds().getFirst())));
+            return stored.withSample(collector.collectSample());
+        });
+    }
+
+    /** Returns the worker that imported a file or, if that is lost, any others that have it. */
+    private List<NodeAddress> listSources(Manifest.Entry imported) {
+        String importerId = imported.workerIds().getFirst();
+        Worker importer = holdings.findWorker(importerId);
+        List<NodeAddress> sources = importer != null && importer.connection().isOpen()
+                ? List.of(importer.report().address())
+                : holdings.listSources(imported.fileId());
+        if (sources.isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    importerId + " was lost with the only copy of " + imported.name() + "; no table was changed");
+        }
+        return sources;
+    }
+
+    /** Returns {@code manifest} with its files on {@code workers} only, once they have stored them. */
+    private Manifest storeReplicas(
+            Manifest manifest, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
+        requireWorkers(manifest.replicaCount(), workers.size());
+        Rebalancer rebalancer = new Rebalancer(getIds(workers));
+        List<Manifest.Entry> entries = new ArrayList<>();
+        for (Manifest.Entry entry : manifest.entries()) {
+            entries.add(entry.withWorkerIds(rebalancer.replaceWorkers(entry.workerIds())));
+        }
+        publisher.copyFiles(entries, workers, listSources);
+        return manifest.withEntries(entries);
     }
 
     private int chooseReplicaCount(Source source, int workerCount, CatalogState state) {
@@ -130,11 +172,15 @@ final class TableWriter {
             replicaCount = Math.min(
                     replicaCount, Math.max(workerCount, state.workerIds().size()));
         }
+        requireWorkers(replicaCount, workerCount);
+        return replicaCount;
+    }
+
+    private static void requireWorkers(int replicaCount, int workerCount) {
         if (replicaCount > workerCount) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,
                     "Cannot store " + replicaCount + " replicas on " + workerCount + " connected workers");
         }
-        return replicaCount;
     }
 }

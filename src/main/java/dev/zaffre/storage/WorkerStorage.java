@@ -187,6 +187,7 @@ public final class WorkerStorage implements AutoCloseable {
         for (SourceFile file : table.getFiles()) {
             reconciler.getFiles().writeCopy(file.getIndex(), file::writeContent);
         }
+        reconciler.reportFiles();
         return table.createManifest().withSample(List.of());
     }
 }

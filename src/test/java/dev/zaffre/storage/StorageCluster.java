@@ -13,6 +13,8 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
+import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.storage.scan.ScanFactory;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -104,6 +107,33 @@ final class StorageCluster implements AutoCloseable {
         transport.start();
         workers.put(id, worker);
         coordinators.values().forEach(coordinator -> connect(worker, coordinator));
+    }
+
+    /** Connects a worker without files, which dies at its first request of {@code fatalType}. The caller closes it. */
+    Transport startDyingWorker(String id, RequestType<?, ?> fatalType) {
+        Transport transport = new Transport(createOptions(id), new Metrics());
+        transport.registerHandler(fatalType, (connection, _, _) -> {
+            connection.close("the worker has died");
+            return new CompletableFuture<>();
+        });
+        if (!fatalType.equals(StorageMessages.IMPORT_DIRECTORY)) {
+            new BlockingHandlers(transport, Thread::startVirtualThread)
+                    .register(
+                            StorageMessages.IMPORT_DIRECTORY,
+                            (_, request) -> SourceTable.open(
+                                            request.tableName(),
+                                            root.resolve(id).resolve(request.directory()))
+                                    .createManifest());
+        }
+        transport.start();
+        transport
+                .connect(coordinators.get(WRITER).transport().getAddress())
+                .call(
+                        StorageMessages.REPORT,
+                        new StorageMessages.Report(transport.getAddress(), 0, 0, 0, Set.of(), Set.of()),
+                        Duration.ofSeconds(30))
+                .join();
+        return transport;
     }
 
     void waitUntilCaughtUp(String workerId) {

@@ -1,6 +1,8 @@
 package dev.zaffre.storage;
 
 import static dev.zaffre.storage.StorageCluster.WRITER;
+import static dev.zaffre.storage.replica.StorageMessages.COPY_FILES;
+import static dev.zaffre.storage.replica.StorageMessages.IMPORT_DIRECTORY;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +14,7 @@ import dev.zaffre.storage.WorkerAdministration.DrainStatus;
 import dev.zaffre.storage.WorkerAdministration.WorkerChange;
 import dev.zaffre.storage.WorkerAdministration.WorkerShare;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerChangeTest {
     private static final int FILE_COUNT = 12;
@@ -103,6 +108,45 @@ class WorkerChangeTest {
 
         cluster.stopNode("worker-1");
         assertThat(cluster.readTable("t")).hasSize(FILE_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void aTableChangeContinuesWithoutAWorkerThatDies(boolean isOnWorkers, boolean diesInImport) {
+        startCluster(3, 2);
+        Source source = new Source(cluster.getDataDirectory().resolve("t").toString(), isOnWorkers, 2);
+
+        try (Transport _ = cluster.startDyingWorker("worker-3", diesInImport ? IMPORT_DIRECTORY : COPY_FILES)) {
+            cluster.changeTable(WRITER, new TableChange(Action.ADD, "u", source));
+        }
+
+        waitUntil("each file has two copies", () -> countCopies(3) == 2 * 2 * FILE_COUNT);
+        assertThat(cluster.readTable("u")).isEqualTo(cluster.readTable("t"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, absent workers [worker-2]", "false, worker-2 was lost with the only copy of u/a.parquet"})
+    void aTableIsNotPublishedWithoutTheShardOfAWorkerThatDies(boolean diesInImport, String message) {
+        startCluster(2, 2);
+        for (String id : StorageCluster.listWorkerIds(3)) {
+            DuckDb.writeParquet(cluster.getNodeDirectory(id).resolve("shard/a.parquet"), "SELECT '" + id + "' AS id");
+        }
+        TableChange change = new TableChange(Action.ADD, "u", new Source("shard", true, 1));
+
+        try (Transport _ = cluster.startDyingWorker("worker-2", diesInImport ? IMPORT_DIRECTORY : COPY_FILES)) {
+            assertThatThrownBy(() -> cluster.changeTable(WRITER, change)).hasMessageContaining(message);
+        }
+    }
+
+    @Test
+    void aDrainContinuesWithoutATargetThatDies() {
+        startCluster(2, 1);
+
+        try (Transport _ = cluster.startDyingWorker("worker-2", COPY_FILES)) {
+            drainWorker("worker-0");
+        }
+
+        assertThat(cluster.listFiles("worker-1", ".parquet")).hasSize(FILE_COUNT);
     }
 
     @Test

@@ -30,12 +30,17 @@ public final class CopySets {
      * Consecutive values of {@code rotation} select different neighbors.
      */
     public static List<String> selectWorkers(List<String> workerIds, int firstIndex, int rotation, int count) {
-        List<String> nearestIds = listNearest(workerIds, firstIndex, Math.max(NEIGHBOR_COUNT + 1, count));
+        List<String> nearestIds = listCopySet(workerIds, firstIndex, count);
         List<String> selectedIds = new ArrayList<>(List.of(nearestIds.getFirst()));
         for (int index = 0; index < Math.min(count, nearestIds.size()) - 1; index++) {
             selectedIds.add(nearestIds.get(1 + (rotation + index) % (nearestIds.size() - 1)));
         }
         return List.copyOf(selectedIds);
+    }
+
+    /** Returns the workers that may have a file whose first copy is at {@code firstIndex}. */
+    static List<String> listCopySet(List<String> workerIds, int firstIndex, int replicaCount) {
+        return listNearest(workerIds, firstIndex, Math.max(NEIGHBOR_COUNT + 1, replicaCount));
     }
 
     /** Returns up to {@code count} distinct workers, at the offsets 0, 1, -1, 2, -2 and so on from {@code index}. */

@@ -116,9 +116,14 @@ public final class Reconciler {
                 .gather(Gatherers.mapConcurrent(CONCURRENT_COPY_COUNT, this::copyWithRetries))
                 .flatMap(Optional::stream)
                 .findFirst();
+        reportFiles();
         if (failure.isPresent()) {
             throw failure.get();
         }
+    }
+
+    /** Blocks until the coordinators that respond know this worker's files. */
+    public void reportFiles() {
         reporter.reportToAll();
     }
 

@@ -11,33 +11,38 @@ class RebalancerTest {
     private static final int FILE_COUNT = 600;
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "2, 2", "3, 1", "3, 2", "3, 3", "8, 2", "20, 3"})
-    void addedWorkersTakeTheirShareOfEveryRangeAndNothingElseMoves(int workerCount, int replicaCount) {
+    @CsvSource({"1, 1", "2, 2", "3, 1", "3, 2", "3, 3", "8, 2", "20, 2", "20, 3"})
+    void addedWorkersTakeTheirShareOfEveryRangeWithinTheCopySets(int workerCount, int replicaCount) {
         List<List<String>> files = placeFiles(workerCount, replicaCount);
         for (int count = workerCount + 1; count <= workerCount + 3; count++) {
             String addedId = listWorkerIds(count).getLast();
             List<List<String>> previous = files;
-            files = includeWorker(previous, addedId);
+            files = includeLastWorker(previous, listWorkerIds(count));
 
             assertBalanced(files, listWorkerIds(count), replicaCount);
-            assertThat(countNewCopies(previous, files)).isEqualTo(countFiles(files, addedId));
-            assertThat(includeWorker(files, addedId)).isEqualTo(files);
+            assertFewCopies(countNewCopies(previous, files), countFiles(files, addedId), count);
+            assertThat(includeLastWorker(files, listWorkerIds(count))).isEqualTo(files);
         }
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 1", "3, 2", "4, 2", "4, 3", "8, 2", "20, 3"})
+    @CsvSource({"2, 1", "3, 2", "4, 2", "4, 3", "8, 2", "20, 2", "20, 3"})
     void theFilesOfADrainedWorkerSpreadOverTheOthers(int workerCount, int replicaCount) {
         List<List<String>> previous = placeFiles(workerCount, replicaCount);
         List<String> remainingIds = listWorkerIds(workerCount).subList(1, workerCount);
-        Rebalancer rebalancer = new Rebalancer();
+        Rebalancer rebalancer = new Rebalancer(remainingIds);
 
         List<List<String>> files = previous.stream()
-                .map(workerIds -> rebalancer.replaceWorkers(workerIds, remainingIds))
+                .map(workerIds -> rebalancer.replaceWorkers(workerIds))
                 .toList();
 
         assertBalanced(files, remainingIds, replicaCount);
-        assertThat(countNewCopies(previous, files)).isEqualTo(countFiles(previous, "worker-0"));
+        assertFewCopies(countNewCopies(previous, files), countFiles(previous, "worker-0"), workerCount - 1);
+    }
+
+    /** In a ring of several copy sets, the other copies of a file follow its first. */
+    private static void assertFewCopies(long copyCount, long minimumCount, int workerCount) {
+        assertThat(copyCount).isBetween(minimumCount, workerCount <= 5 ? minimumCount : 2 * minimumCount);
     }
 
     /** Checks the last files, which are the hot ones of a table that is clustered by date. */
@@ -46,7 +51,7 @@ class RebalancerTest {
                 .allSatisfy(ids -> assertThat(ids)
                         .hasSize(replicaCount)
                         .doesNotHaveDuplicates()
-                        .isSubsetOf(workerIds));
+                        .isSubsetOf(CopySets.listNearest(workerIds, workerIds.indexOf(ids.getFirst()), 5)));
         int filesPerWorker = 5;
         List<List<String>> range = files.subList(FILE_COUNT - filesPerWorker * workerIds.size(), FILE_COUNT);
         for (String workerId : workerIds) {
@@ -60,10 +65,10 @@ class RebalancerTest {
         }
     }
 
-    private static List<List<String>> includeWorker(List<List<String>> files, String workerId) {
-        Rebalancer rebalancer = new Rebalancer();
+    private static List<List<String>> includeLastWorker(List<List<String>> files, List<String> workerIds) {
+        Rebalancer rebalancer = new Rebalancer(workerIds);
         return files.stream()
-                .map(ids -> rebalancer.includeWorker(ids, workerId))
+                .map(ids -> rebalancer.includeWorker(ids, workerIds.getLast()))
                 .toList();
     }
 
