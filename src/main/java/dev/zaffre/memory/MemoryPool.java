@@ -1,32 +1,54 @@
 package dev.zaffre.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A budget of off-heap memory. Freed blocks are retained for reuse, because a page fault costs more than the work that
- * most operators do on a page; retained and used bytes together stay within the limit.
+ * most operators do on a page; retained and used bytes together stay within the limit. A block that is not
+ * reused within the retention time returns to the system.
  */
 public final class MemoryPool {
+    private static final Duration RETENTION_TIME = Duration.ofSeconds(30);
+
     /** For short work outside any query, such as reading the metadata of a file. */
     public static final MemoryPool UNLIMITED = new MemoryPool("the machine", Long.MAX_VALUE);
 
     private static final int SIZE_CLASSES_PER_DOUBLING_LOG2 = 3;
 
+    private record RetainedBlock(long address, long size, long expiryNanos) {}
+
     private final String limitName;
     private final long limit;
+    private final Duration retentionTime;
     private final AtomicLong usedBytes = new AtomicLong();
 
+    /** The most recently freed block of each size is first. */
     @GuardedBy("this")
-    private final TreeMap<Long, ArrayDeque<Long>> retainedAddressesBySize = new TreeMap<>();
+    private final TreeMap<Long, ArrayDeque<RetainedBlock>> retainedBlocksBySize = new TreeMap<>();
 
     @GuardedBy("this")
     private long retainedBytes;
 
+    @GuardedBy("this")
+    private boolean isExpiryScheduled;
+
     /** Creates a pool; {@code limitName} is the setting that error messages name. */
     public MemoryPool(String limitName, long limit) {
+        this(limitName, limit, RETENTION_TIME);
+    }
+
+    MemoryPool(String limitName, long limit, Duration retentionTime) {
+        this.retentionTime = retentionTime;
         this.limitName = limitName;
         this.limit = limit;
     }
@@ -49,6 +71,10 @@ public final class MemoryPool {
         trimTo(0);
     }
 
+    synchronized long getRetainedBytes() {
+        return retainedBytes;
+    }
+
     String getLimitName() {
         return limitName;
     }
@@ -69,7 +95,7 @@ public final class MemoryPool {
 
     long allocateBlock(long blockSize) {
         synchronized (this) {
-            if (retainedAddressesBySize.containsKey(blockSize)) {
+            if (retainedBlocksBySize.containsKey(blockSize)) {
                 return takeRetained(blockSize);
             }
             trimTo(limit - usedBytes.get());
@@ -81,9 +107,10 @@ public final class MemoryPool {
         synchronized (this) {
             if (retainedBytes + blockSize <= Math.min(limit / 2, limit - usedBytes.get())) {
                 retainedBytes += blockSize;
-                retainedAddressesBySize
+                retainedBlocksBySize
                         .computeIfAbsent(blockSize, _ -> new ArrayDeque<>())
-                        .push(address);
+                        .push(new RetainedBlock(address, blockSize, System.nanoTime() + retentionTime.toNanos()));
+                scheduleExpiry();
                 return;
             }
         }
@@ -93,19 +120,55 @@ public final class MemoryPool {
     @GuardedBy("this")
     private void trimTo(long maxRetainedBytes) {
         while (retainedBytes > Math.max(0, maxRetainedBytes)) {
-            long blockSize = retainedAddressesBySize.lastKey();
+            long blockSize = retainedBlocksBySize.lastKey();
             SystemAllocator.free(takeRetained(blockSize), blockSize);
         }
     }
 
     @GuardedBy("this")
     private long takeRetained(long blockSize) {
-        ArrayDeque<Long> addresses = retainedAddressesBySize.getOrDefault(blockSize, new ArrayDeque<>(0));
-        long address = addresses.pop();
-        if (addresses.isEmpty()) {
-            retainedAddressesBySize.remove(blockSize);
+        return removeRetained(blockSize, ArrayDeque::removeFirst).address();
+    }
+
+    @GuardedBy("this")
+    private RetainedBlock removeRetained(
+            long blockSize, Function<ArrayDeque<RetainedBlock>, RetainedBlock> removeBlock) {
+        ArrayDeque<RetainedBlock> blocks = requireNonNull(retainedBlocksBySize.get(blockSize));
+        if (blocks.size() == 1) {
+            retainedBlocksBySize.remove(blockSize);
         }
         retainedBytes -= blockSize;
-        return address;
+        return removeBlock.apply(blocks);
+    }
+
+    /** The timer needs no owner, because it ends with the last retained block. */
+    @GuardedBy("this")
+    private void scheduleExpiry() {
+        if (!isExpiryScheduled && retainedBytes > 0) {
+            isExpiryScheduled = true;
+            CompletableFuture.delayedExecutor(retentionTime.toNanos() / 4, TimeUnit.NANOSECONDS)
+                    .execute(this::freeExpiredBlocks);
+        }
+    }
+
+    /** Frees without the lock, because unmapping gigabytes would stall every allocation. */
+    private void freeExpiredBlocks() {
+        for (RetainedBlock block = pollExpiredBlock(); block != null; block = pollExpiredBlock()) {
+            SystemAllocator.free(block.address(), block.size());
+        }
+        synchronized (this) {
+            isExpiryScheduled = false;
+            scheduleExpiry();
+        }
+    }
+
+    private synchronized @Nullable RetainedBlock pollExpiredBlock() {
+        long now = System.nanoTime();
+        for (ArrayDeque<RetainedBlock> blocks : retainedBlocksBySize.values()) {
+            if (now - blocks.getLast().expiryNanos() >= 0) {
+                return removeRetained(blocks.getLast().size(), ArrayDeque::removeLast);
+            }
+        }
+        return null;
     }
 }

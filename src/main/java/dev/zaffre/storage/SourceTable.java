@@ -207,8 +207,6 @@ public final class SourceTable {
     private static <T> T withMemory(Function<MemoryContext, T> operation) {
         try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             return operation.apply(memory);
-        } finally {
-            MemoryPool.UNLIMITED.trim();
         }
     }
 }

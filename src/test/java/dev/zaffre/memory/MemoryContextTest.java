@@ -1,9 +1,12 @@
 package dev.zaffre.memory;
 
+import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.ZaffreException;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +56,22 @@ class MemoryContextTest {
         MemoryContext operator = query.createChild();
         assertThat(operator.canGrow(8 << 20)).isFalse();
         assertThat(operator.canGrow(512 << 10)).isTrue();
+    }
+
+    @Test
+    void aFreedBlockIsReusedAndAnIdleOneReturnsToTheSystem() {
+        Buffer buffer = query.allocate(1 << 20);
+        query.free(buffer);
+        assertThat(pool.getRetainedBytes()).isGreaterThanOrEqualTo(1 << 20);
+        assertThat(query.allocate(1 << 20).address()).isEqualTo(buffer.address());
+
+        MemoryPool expiringPool = new MemoryPool("test", 64 << 20, Duration.ofMillis(20));
+        for (int round = 0; round < 2; round++) {
+            try (MemoryContext memory = expiringPool.createContext()) {
+                List.of(100, 100, 4 << 20).forEach(memory::allocate);
+            }
+            waitUntil("no block is retained", () -> expiringPool.getRetainedBytes() == 0);
+        }
     }
 
     @Test
