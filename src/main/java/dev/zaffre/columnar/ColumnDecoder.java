@@ -27,6 +27,7 @@ final class ColumnDecoder {
     private PackedLongs lengths = PackedLongs.ZEROS;
     private Buffer stringBytes = Buffer.EMPTY;
     private Buffer prefix = Buffer.EMPTY;
+    private Buffer unpackedBytes = Buffer.EMPTY;
     private Buffer prefixedBytes = Buffer.EMPTY;
     private Buffer entries = Buffer.EMPTY;
     private int entryCount;
@@ -109,7 +110,14 @@ final class ColumnDecoder {
         prefix = new Buffer(reader.skipBytes(prefixLength), prefixLength);
         lengths = PackedLongs.read(reader, count);
         int byteCount = reader.readInt();
-        stringBytes = new Buffer(reader.skipBytes(byteCount), byteCount);
+        if (hasFlag(FrameFormat.HAS_NIBBLES) && byteCount > 0) {
+            long nibbles = reader.skipBytes(NibblePacking.getPackedSize(byteCount));
+            unpackedBytes = memory.grow(unpackedBytes, byteCount);
+            stringBytes = unpackedBytes.slice(0, byteCount);
+            NibblePacking.unpack(nibbles, stringBytes);
+        } else {
+            stringBytes = new Buffer(reader.skipBytes(byteCount), byteCount);
+        }
         rewindStrings();
     }
 

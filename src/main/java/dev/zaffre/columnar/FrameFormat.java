@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * frame      = size:int32 checksum:int32 rowCount:int32 columnCount:int32 column* padding
  * column     = flags:int8 [nullBitmap] (packed | packed packed | strings | dictionary)
  * packed     = form:int8 width:int8 base:int64 [step:int64] [wordCount:int32 highParts] lowBits
- * strings    = [prefixLength:int8 prefix] suffixLengths:packed byteCount:int32 suffixes
+ * strings    = [prefixLength:int8 prefix] suffixLengths:packed byteCount:int32 (suffixes | nibbles)
  * dictionary = entryCount:int32 codes:packed entries:strings
  * </pre>
  *
@@ -35,6 +35,7 @@ final class FrameFormat {
 
     static final int HAS_DICTIONARY = 4;
     static final int HAS_PREFIX = 8;
+    static final int HAS_NIBBLES = 16;
     static final int MAX_PREFIX_LENGTH = 16;
 
     /** The bits of a packed form. Without a step, it is 1. */

@@ -60,12 +60,12 @@ final class StringEncoder {
                 count >= PREFIX_SAMPLE_SIZE && findPrefixLength(strings, PREFIX_SAMPLE_SIZE) >= MIN_PREFIX_LENGTH;
         int prefixLength = mayHavePrefix ? findPrefixLength(strings, count) : 0;
         if (prefixLength < MIN_PREFIX_LENGTH) {
-            return writeSuffixes(strings, count, 0, target);
+            return writeSuffixes(strings, count, 0, flagsAddress, target);
         }
         BatchEncoder.addFlag(flagsAddress, FrameFormat.HAS_PREFIX);
         NativeMemory.setByte(target, (byte) prefixLength);
         NativeMemory.copy(NativeMemory.getLong(strings), target + 1, prefixLength);
-        return writeSuffixes(strings, count, prefixLength, target + 1 + prefixLength);
+        return writeSuffixes(strings, count, prefixLength, flagsAddress, target + 1 + prefixLength);
     }
 
     /** Returns the length of the common prefix of {@code count} strings, up to two words. */
@@ -192,12 +192,16 @@ final class StringEncoder {
         return entryCount;
     }
 
-    private long writeSuffixes(long strings, int count, int prefixLength, long target) {
+    private long writeSuffixes(long strings, int count, int prefixLength, long flagsAddress, long target) {
         extractLengths(strings, count, prefixLength, words.address());
         long bytesAddress = integerEncoder.encode(words.address(), count, target) + 4;
         long endAddress = Strings.concatenate(strings, count, prefixLength, bytesAddress);
         NativeMemory.setInt(bytesAddress - 4, (int) (endAddress - bytesAddress));
-        return endAddress;
+        if (!NibblePacking.tryPack(new Buffer(bytesAddress, endAddress - bytesAddress))) {
+            return endAddress;
+        }
+        BatchEncoder.addFlag(flagsAddress, FrameFormat.HAS_NIBBLES);
+        return bytesAddress + NibblePacking.getPackedSize(endAddress - bytesAddress);
     }
 
     private static void extractLengths(long strings, int count, int prefixLength, long lengths) {

@@ -129,11 +129,21 @@ class BatchCodecTest {
     }
 
     @Test
-    void aCommonPrefixIsStoredOnce() {
+    void aCommonPrefixIsStoredOnceAndDigitsTakeFourBits() {
         List<List<Object>> rows = IntStream.range(0, 9_000)
                 .mapToObj(row -> List.<Object>of("order-2026-" + (1_000 + row)))
                 .toList();
-        assertThat(assertRoundTrip(Type.VARCHAR, rows).size()).isBetween(36_000L, 36_100L);
+        assertThat(assertRoundTrip(Type.VARCHAR, rows).size()).isBetween(18_000L, 18_100L);
+    }
+
+    @Test
+    void aByteOutsideTheRangeOfTheDigitsIsKept() {
+        for (char outlier = 0; outlier < 200; outlier++) {
+            List<List<Object>> rows = new ArrayList<>();
+            random.ints(random.nextInt(40)).forEach(value -> rows.add(List.of(Integer.toString(value))));
+            rows.add(random.nextInt(rows.size() + 1), List.of("1" + outlier));
+            assertRoundTrip(Type.VARCHAR, rows);
+        }
     }
 
     @Test

@@ -24,7 +24,7 @@ public final class NumberedRows {
     private NumberedRows() {}
 
     public static String getText(long number) {
-        return number + "-".repeat(85 + (int) (number % 17));
+        return number + "_".repeat(85 + (int) (number % 17));
     }
 
     /** Writes and finishes a result as fast as the spool takes it. */

@@ -78,7 +78,7 @@ class SpoolTest {
     @Test
     void aRowLargerThanTheMemoryPassesThroughToTheDisk() {
         SpooledResult result = admitResult(0);
-        String text = "x".repeat((int) (2 * MEMORY_LIMIT));
+        String text = "x ".repeat((int) MEMORY_LIMIT);
         NumberedRows.appendRows(result, List.of(List.of(0L, text)));
         result.finish();
         Polling.waitUntil(

@@ -82,7 +82,7 @@ final class SpillFileTest {
     void truncatedFileIsDataCorrupt() throws IOException {
         SpillRun run = new SpillRun();
         writeRows(0, 100, run);
-        file.openChannel().truncate(300);
+        file.openChannel().truncate(file.openChannel().size() / 2);
 
         assertThatThrownBy(() -> readRows(run)).hasMessageContaining("the file ends before the frame");
     }
