@@ -3,8 +3,8 @@ package dev.zaffre.cli.cluster;
 /** The cores and the memory that one node of a local cluster may use. */
 record ResourceShare(int cpuCount, long memoryBytes) {
     /**
-     * Divides a machine among the nodes. Workers split all cores but one for each coordinator. Coordinators and
-     * simulators work in bursts, so they get more threads than that leaves.
+     * Divides a machine among the nodes. Workers split all cores but one for each coordinator, rounded up so that
+     * none is idle. Coordinators and simulators work in bursts, so they get more threads than that leaves.
      */
     static ResourceShare divideMachine(ResourceShare machine, ClusterOptions options, Role role) {
         CpuList pinnedCpus = options.getCpus(role);
@@ -20,7 +20,7 @@ record ResourceShare(int cpuCount, long memoryBytes) {
             case LOOKUP_SIMULATOR -> 10;
         };
         int nodeCount = options.countNodes(role);
-        return new ResourceShare(
-                Math.max(1, roleCpuCount / nodeCount), machine.memoryBytes / 100 * memoryPercent / nodeCount);
+        int nodeCpuCount = role == Role.WORKER ? Math.ceilDiv(roleCpuCount, nodeCount) : roleCpuCount / nodeCount;
+        return new ResourceShare(Math.max(1, nodeCpuCount), machine.memoryBytes / 100 * memoryPercent / nodeCount);
     }
 }

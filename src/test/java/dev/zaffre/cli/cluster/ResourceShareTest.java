@@ -20,6 +20,13 @@ class ResourceShareTest {
     }
 
     @Test
+    void workersLeaveNoCoreIdle() {
+        assertThat(ResourceShare.divideMachine(new ResourceShare(6, MEMORY_BYTES), createOptions(3, null), Role.WORKER)
+                        .cpuCount())
+                .isEqualTo(2);
+    }
+
+    @Test
     void everyNodeGetsACoreAndTheMemoryIsNotOversubscribed() {
         ClusterOptions options = createOptions(100, null);
         ResourceShare machine = new ResourceShare(2, MEMORY_BYTES);
