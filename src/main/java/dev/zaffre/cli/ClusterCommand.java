@@ -4,6 +4,7 @@ import dev.zaffre.cli.cluster.ClusterState;
 import dev.zaffre.cli.cluster.LocalCluster;
 import dev.zaffre.cli.cluster.NodeEntry;
 import dev.zaffre.cli.cluster.NodeProcess;
+import dev.zaffre.cli.cluster.Role;
 import dev.zaffre.common.TextTable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,8 @@ final class ClusterCommand {
         ClusterState cluster =
                 new LocalCluster(state.directory).start(arguments.parseOptions(), ClusterCommand::printWarning);
         printStatus(cluster);
+        System.out.println(
+                "Flight SQL: " + cluster.getNodes(Role.COORDINATOR).getFirst().flightUrl());
         System.out.println("Run queries with: zaffre sql --url "
                 + cluster.getCoordinatorUrls().getFirst());
     }

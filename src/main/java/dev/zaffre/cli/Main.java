@@ -2,14 +2,15 @@ package dev.zaffre.cli;
 
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.cli.cluster.CpuList;
+import dev.zaffre.cli.shell.FailureText;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code zaffre} command. It exits with 1 when a command fails and with 2 when the arguments are invalid. */
 @Command(name = "zaffre", description = "The execution layer of a distributed SQL engine.")
@@ -44,12 +46,16 @@ public final class Main {
             description = "Show this help.")
     boolean isHelpRequested;
 
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean isVersionRequested;
+
     public static void main(String[] arguments) {
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 
     static CommandLine createCommandLine(String... arguments) {
         CommandLine commandLine = new CommandLine(new Main());
+        commandLine.getCommandSpec().version("Zaffre " + Main.class.getPackage().getImplementationVersion());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -87,8 +93,20 @@ public final class Main {
     private static int reportUsageError(ParameterException exception) {
         CommandLine command = exception.getCommandLine();
         String commandName = command.getCommandSpec().qualifiedName();
-        command.getErr().printf("error: %s (see '%s --help')%n", exception.getMessage(), commandName);
+        command.getErr().printf("error: %s (see '%s --help')%n", describeUsageError(exception), commandName);
         return ExitCode.USAGE;
+    }
+
+    private static String describeUsageError(ParameterException exception) {
+        Set<String> subcommands = exception.getCommandLine().getSubcommands().keySet();
+        if (!subcommands.isEmpty()) {
+            return exception.getMessage() + "; expected one of " + String.join(", ", subcommands);
+        }
+        if (exception instanceof UnmatchedArgumentException unmatched
+                && !unmatched.getSuggestions().isEmpty()) {
+            return exception.getMessage() + "; did you mean " + String.join(" or ", unmatched.getSuggestions()) + "?";
+        }
+        return String.valueOf(exception.getMessage());
     }
 
     /** Prints one line for bad input or a failure of the environment, and a stack trace only for a defect. */
@@ -99,10 +117,9 @@ public final class Main {
         if (isWrapper && failure.getCause() != null) {
             return reportFailure(failure.getCause(), command);
         }
-        if (failure instanceof FileSystemException) {
-            // The message of these exceptions is only the path.
-            command.getErr().printf("error: %s: %s%n", failure.getClass().getSimpleName(), failure.getMessage());
-        } else if (failure instanceof ZaffreException || failure instanceof IOException) {
+        if (failure instanceof IOException ioFailure) {
+            command.getErr().println("error: " + FailureText.describeFailure(ioFailure));
+        } else if (failure instanceof ZaffreException) {
             command.getErr().println("error: " + failure.getMessage());
         } else {
             failure.printStackTrace(command.getErr());

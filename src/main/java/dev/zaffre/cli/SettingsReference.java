@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -74,6 +75,11 @@ final class SettingsReference {
             case Optional<?> optional ->
                 optional.map(SettingsReference::formatValue).orElse("none");
             case Collection<?> elements when elements.isEmpty() -> "none";
+            case Map<?, ?> entries when entries.isEmpty() -> "none";
+            case Map<?, ?> entries ->
+                entries.entrySet().stream()
+                        .map(entry -> entry.getKey() + ":" + formatValue(entry.getValue()))
+                        .collect(Collectors.joining(","));
             case String text when text.isEmpty() -> "none";
             case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
             default -> value.toString();
@@ -81,6 +87,9 @@ final class SettingsReference {
     }
 
     private static String formatDuration(Duration duration) {
+        if (duration.toNanosPart() % 1_000_000 != 0) {
+            return duration.toNanos() / 1000 + "us";
+        }
         if (duration.toMillisPart() != 0) {
             return duration.toMillis() + "ms";
         }

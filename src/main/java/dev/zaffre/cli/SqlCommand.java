@@ -81,6 +81,12 @@ final class SqlCommand implements Callable<Integer> {
         if (sql != null && scriptFile != null) {
             throw Arguments.createError("--execute and --file exclude each other");
         }
+        if (scriptFile != null
+                && outputFile != null
+                && Files.isRegularFile(outputFile)
+                && Files.isSameFile(scriptFile, outputFile)) {
+            throw Arguments.createError("--output would overwrite --file " + scriptFile);
+        }
         OptionalLong pageRowCount = pageSize == null ? OptionalLong.empty() : OptionalLong.of(pageSize);
         pageRowCount.ifPresent(count -> Arguments.requirePositive("--page-size", count));
         try (ZaffreClient client = new ZaffreClient(coordinatorUrls, clientOptions.readSecurity());
@@ -89,7 +95,7 @@ final class SqlCommand implements Callable<Integer> {
             Shell shell = new Shell(createRunner(client, pageRowCount), destination);
             Runtime.getRuntime().addShutdownHook(new Thread(shell::cancelScript));
             if (isInteractive()) {
-                new InteractiveShell(shell, getHistoryFile()).run();
+                new InteractiveShell(shell).run();
             } else {
                 shell.runScript(input);
             }
@@ -114,16 +120,13 @@ final class SqlCommand implements Callable<Integer> {
             return new BufferedReader(new StringReader(sql));
         }
         InputStream input = scriptFile == null ? System.in : Files.newInputStream(scriptFile);
-        return new BufferedReader(new InputStreamReader(input, UTF_8));
+        // Unlike the charset, its decoder refuses malformed input, which would otherwise change string literals.
+        return new BufferedReader(new InputStreamReader(input, UTF_8.newDecoder()));
     }
 
     private Destination openDestination() throws IOException {
         return outputFile == null
                 ? Destination.openStandardOutput(requireNonNullElse(format, OutputFormat.TABLE))
-                : Destination.openFile(outputFile, requireNonNullElse(format, OutputFormat.forFile(outputFile)));
-    }
-
-    private static Path getHistoryFile() {
-        return Path.of(requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home")), ".zaffre_history");
+                : Destination.openFile(outputFile, format == null ? OutputFormat.forFile(outputFile) : format);
     }
 }

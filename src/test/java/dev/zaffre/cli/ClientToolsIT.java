@@ -128,6 +128,15 @@ class ClientToolsIT {
     }
 
     @Test
+    void argumentsAreUtf8InTheCLocale() throws Exception {
+        String command = "bin/zaffre sql --url $0 --format=csv -e $'SELECT ascii(\\'\\xc3\\xa9\\')'";
+
+        assertThat(ZaffreCommand.runProgram(List.of("bash", "-c", command, cluster.getUrl()), Map.of("LC_ALL", "C"))
+                        .assertSuccess())
+                .isEqualTo("ascii\n233\n");
+    }
+
+    @Test
     void theExportBenchmarkChecksCsvPagesAndFlightBatches() {
         for (String option : List.of("--format=csv", "--flight-url=" + cluster.getFlightUrl())) {
             String[] arguments = {

@@ -2,8 +2,11 @@ package dev.zaffre.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +16,11 @@ class MainTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             frobnicate                                                       | frobnicate
+            cluster strat                                                    | restart-node, start
+            generate --output DIR --thread 1                                 | did you mean --threads?
+            sql --file DIR/missing.sql                                       | missing.sql: No such file or directory
+            sql --file DIR/latin-1.sql                                       | not valid UTF-8
+            sql --file DIR/latin-1.sql --output DIR/./latin-1.sql            | would overwrite
             generate --output DIR --preset huge                              | --preset
             generate --output DIR --shard 2/2                                | 0 <= I < N
             generate --output DIR --sales-rows 0                             | sales row count
@@ -31,7 +39,9 @@ class MainTest {
             table list --coordinator http://127.0.0.1:1                      | expected HOST:PORT
             bench export --state-dir DIR --query D1                          | E1 or E2
             """)
-    void badArgumentsGiveOneLineThatNamesTheCause(String arguments, String expectedText, @TempDir Path directory) {
+    void badArgumentsGiveOneLineThatNamesTheCause(String arguments, String expectedText, @TempDir Path directory)
+            throws IOException {
+        Files.writeString(directory.resolve("latin-1.sql"), "-- é\n", StandardCharsets.ISO_8859_1);
         StringWriter errorOutput = new StringWriter();
         String[] words = arguments.replace("DIR", directory.toString()).split(" ");
 

@@ -69,8 +69,8 @@ class RetailClusterIT {
     }
 
     @Test
-    void namesTheLineWithAnUnknownRole() throws Exception {
-        Files.writeString(directory.resolve("hosts"), "127.0.0.1 wroker");
+    void namesTheLineWithAnUnknownRoleInAFileFromWindows() throws Exception {
+        Files.writeString(directory.resolve("hosts"), "\uFEFF127.0.0.1 lookup # comment\r\n\r\n127.0.0.1 wroker");
 
         ZaffreCommand command = runStep("start");
 

@@ -28,6 +28,12 @@ class SettingsReferenceTest {
                 .contains("spool.memory_limit = 2GB\n", "query.idle_timeout = 30m\n", "lookup.endpoints = none\n");
     }
 
+    @Test
+    void aValueIsPrintedAsItIsSet() {
+        assertThat(SettingsReference.formatValues(new Configuration(Map.of("lookup.max_staleness", "t:500us"))))
+                .contains("lookup.max_staleness = t:500us\n");
+    }
+
     private static String formatReference(String cpuCount, String memory) {
         return SettingsReference.formatMarkdown(
                 new Configuration(Map.of("node.cpu_count", cpuCount, "node.memory", memory)));

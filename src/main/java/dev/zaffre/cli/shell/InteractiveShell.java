@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -21,7 +20,9 @@ import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
 /** Reads statements from a terminal, with line editing and history. A multi-line statement is one history entry. */
-public record InteractiveShell(Shell shell, Path historyFile) {
+public record InteractiveShell(Shell shell) {
+    private static final Path HISTORY_FILE = Shell.resolveInHome(".zaffre_history");
+
     /** Runs until {@code exit} or Ctrl-D. Ctrl-C discards the input or cancels the query. */
     public void run() throws IOException {
         try (Terminal terminal =
@@ -36,7 +37,7 @@ public record InteractiveShell(Shell shell, Path historyFile) {
                 } catch (EndOfFileException _) {
                     return;
                 } catch (IOException e) {
-                    shell.reportError(e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage()));
+                    shell.reportError(FailureText.describeFailure(e));
                 }
             }
         }
@@ -46,7 +47,7 @@ public record InteractiveShell(Shell shell, Path historyFile) {
         return LineReaderBuilder.builder()
                 .terminal(terminal)
                 .parser(InteractiveShell::parseInput)
-                .variable(LineReader.HISTORY_FILE, prepareHistoryFile() ? historyFile : null)
+                .variable(LineReader.HISTORY_FILE, prepareHistoryFile() ? HISTORY_FILE : null)
                 .variable(LineReader.SECONDARY_PROMPT_PATTERN, "     -> ")
                 // Otherwise JLine interprets ! and removes backslashes.
                 .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
@@ -57,9 +58,9 @@ public record InteractiveShell(Shell shell, Path historyFile) {
     /** Statements can contain confidential values, so only the user may read the file. Returns whether it is usable. */
     private boolean prepareHistoryFile() {
         try {
-            if (!Files.exists(historyFile)) {
+            if (!Files.exists(HISTORY_FILE)) {
                 Files.createFile(
-                        historyFile,
+                        HISTORY_FILE,
                         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             }
             return true;

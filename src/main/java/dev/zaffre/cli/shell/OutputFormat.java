@@ -1,6 +1,10 @@
 package dev.zaffre.cli.shell;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import java.nio.file.Path;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** The formats in which the shell prints results. */
 public enum OutputFormat {
@@ -8,9 +12,17 @@ public enum OutputFormat {
     CSV,
     JSON;
 
-    /** Returns the format of an export to {@code file}. */
+    private static final Pattern UNSUPPORTED_FILE_NAME =
+            Pattern.compile(".*\\.(parquet|arrow|feather|xlsx?|tsv|jsonl|ndjson|gz|zst|zip)");
+
+    /** Returns the format of an export to {@code file}. Throws UNSUPPORTED if its extension is that of another format. */
     public static OutputFormat forFile(Path file) {
-        return file.toString().endsWith(".json") ? JSON : CSV;
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        if (UNSUPPORTED_FILE_NAME.matcher(name).matches()) {
+            throw new ZaffreException(
+                    ErrorCode.UNSUPPORTED, "Cannot write the format of " + file + "; expected a .csv or .json file");
+        }
+        return name.endsWith(".json") ? JSON : CSV;
     }
 
     ResultPrinter<?> createPrinter() {

@@ -1,5 +1,7 @@
 package dev.zaffre.cli.shell;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.zaffre.common.ZaffreException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -10,8 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs scripts: SQL statements, and the shell's own commands, each of which is one line between statements. */
 public final class Shell {
-    private static final Pattern EXIT_COMMAND = Pattern.compile("(?i)\\s*(exit|quit|\\\\q)\\s*;?\\s*");
-    private static final Pattern EXPORT_COMMAND = Pattern.compile("\\s*\\\\export\\s+(\\S.*?)\\s*;?\\s*");
+    private static final Pattern EXIT_COMMAND = compileCommand("(?i)exit|quit|\\\\q");
+    private static final Pattern HELP_COMMAND = compileCommand("(?i)help|\\\\\\?");
+    private static final Pattern DESCRIBE_COMMAND = compileCommand("\\\\dt?|\\\\d\\s+(?<table>\\S.*?)");
+    private static final Pattern EXPORT_COMMAND =
+            compileCommand("\\\\export\\s+(?<quote>['\"]?)(?<file>\\S.*?)\\k<quote>");
+    private static final String HELP = """
+            A SQL statement ends with a semicolon. Commands:
+              \\d            List the tables.
+              \\d TABLE      List the columns of a table.
+              \\export FILE  Write the next result to a .csv or .json file.
+              \\q            Exit.""";
 
     private final StatementRunner runner;
     private final Destination destination;
@@ -31,6 +42,7 @@ public final class Shell {
         StatementSplitter splitter = new StatementSplitter();
         String line;
         while (!hasExited && (line = input.readLine()) != null) {
+            line = StatementSplitter.stripByteOrderMark(line);
             boolean isCommand = !splitter.hasPartialStatement() && isCommand(line);
             if (isCommand) {
                 runCommand(line);
@@ -72,19 +84,36 @@ public final class Shell {
         return !splitter.hasPartialStatement();
     }
 
-    private static boolean isCommand(String line) {
-        return line.stripLeading().startsWith("\\")
-                || EXIT_COMMAND.matcher(line).matches();
+    private static Pattern compileCommand(String regex) {
+        return Pattern.compile("\\s*(?:" + regex + ")\\s*;?\\s*");
     }
 
-    private void runCommand(String line) {
+    /** Returns the path of {@code name} in the user's home directory. */
+    static Path resolveInHome(String name) {
+        return Path.of(requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home")), name);
+    }
+
+    private static boolean isCommand(String line) {
+        return line.stripLeading().startsWith("\\")
+                || EXIT_COMMAND.matcher(line).matches()
+                || HELP_COMMAND.matcher(line).matches();
+    }
+
+    private void runCommand(String line) throws IOException {
+        Matcher describe = DESCRIBE_COMMAND.matcher(line);
         Matcher export = EXPORT_COMMAND.matcher(line);
         if (export.matches()) {
-            nextExportFile = Path.of(export.group(1));
+            String file = export.group("file");
+            nextExportFile = file.startsWith("~/") ? resolveInHome(file.substring(2)) : Path.of(file);
+        } else if (describe.matches()) {
+            String table = describe.group("table");
+            runStatement(new Statement(table == null ? "SHOW TABLES" : "DESCRIBE " + table, 1, 1));
+        } else if (HELP_COMMAND.matcher(line).matches()) {
+            runner.printMessage(HELP);
         } else if (EXIT_COMMAND.matcher(line).matches()) {
             hasExited = true;
         } else {
-            reportError("Unknown command '" + line.strip() + "', expected \\export FILE or \\q");
+            reportError("Unknown command '" + line.strip() + "'; \\? lists the commands");
         }
     }
 

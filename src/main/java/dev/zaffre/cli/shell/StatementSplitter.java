@@ -2,13 +2,19 @@ package dev.zaffre.cli.shell;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Splits lines of SQL into statements, at semicolons outside quotes and comments. */
 public final class StatementSplitter {
+    private static final Pattern ESCAPE_STRING_START = Pattern.compile("(?iU)\\W?e'");
+
     private final StringBuilder statement = new StringBuilder();
-    /** The text that ends the current quote or comment; empty outside them. */
-    private String terminator = "";
+    /** The character that ends the current string or quoted name; 0 outside them. */
+    private char quote;
+
+    private boolean hasBackslashEscapes;
+    private int commentDepth;
     /** Whether the statement has more than whitespace and comments. */
     private boolean hasContent;
 
@@ -19,9 +25,13 @@ public final class StatementSplitter {
     /** Returns the statements of a whole script, whose last one needs no semicolon. */
     public static List<String> splitScript(String script) {
         StatementSplitter splitter = new StatementSplitter();
-        List<Statement> statements = splitter.addLine(script);
+        List<Statement> statements = splitter.addLine(stripByteOrderMark(script));
         splitter.moveStatementTo(statements);
         return statements.stream().map(Statement::text).toList();
+    }
+
+    static String stripByteOrderMark(String text) {
+        return text.startsWith("\uFEFF") ? text.substring(1) : text;
     }
 
     /** Returns the statements that {@code line} completes. */
@@ -31,7 +41,7 @@ public final class StatementSplitter {
         String text = line + "\n";
         int index = 0;
         while (index < text.length()) {
-            if (terminator.isEmpty() && text.charAt(index) == ';') {
+            if (quote == 0 && commentDepth == 0 && text.charAt(index) == ';') {
                 moveStatementTo(statements);
                 index++;
             } else if (statement.isEmpty() && Character.isWhitespace(text.charAt(index))) {
@@ -50,13 +60,14 @@ public final class StatementSplitter {
     }
 
     boolean hasPartialStatement() {
-        return hasContent || !terminator.isEmpty();
+        return hasContent || commentDepth > 0;
     }
 
     /** Removes and returns the text since the last semicolon, unless it is blank. */
     @Nullable
     Statement takeStatement() {
-        Statement result = hasContent ? new Statement(statement.toString().strip(), startLine, startColumn) : null;
+        Statement result =
+                hasPartialStatement() ? new Statement(statement.toString().strip(), startLine, startColumn) : null;
         statement.setLength(0);
         hasContent = false;
         return result;
@@ -69,25 +80,40 @@ public final class StatementSplitter {
         }
     }
 
-    /** Updates the state for the character or comment delimiter at {@code index}, and returns its length. */
+    /** Updates the state for the character, delimiter or escape sequence at {@code index}, and returns its length. */
     private int consumeToken(String text, int index) {
-        if (!terminator.isEmpty()) {
-            if (!text.startsWith(terminator, index)) {
-                return 1;
-            }
-            int length = terminator.length();
-            terminator = "";
-            return length;
+        if (quote != 0) {
+            return consumeQuotedToken(text, index);
         }
-        if (text.startsWith("--", index) || text.startsWith("/*", index)) {
-            terminator = text.charAt(index) == '-' ? "\n" : "*/";
+        if (text.startsWith("/*", index)) {
+            commentDepth++;
             return 2;
+        }
+        if (commentDepth > 0) {
+            boolean endsComment = text.startsWith("*/", index);
+            commentDepth -= endsComment ? 1 : 0;
+            return endsComment ? 2 : 1;
+        }
+        if (text.startsWith("--", index)) {
+            return text.indexOf('\n', index) - index;
         }
         char character = text.charAt(index);
         if (character == '\'' || character == '"') {
-            terminator = String.valueOf(character);
+            quote = character;
+            hasBackslashEscapes = ESCAPE_STRING_START
+                    .matcher(text.substring(Math.max(0, index - 2), index + 1))
+                    .matches();
         }
         hasContent |= !Character.isWhitespace(character);
         return 1;
+    }
+
+    private int consumeQuotedToken(String text, int index) {
+        char character = text.charAt(index);
+        if (character == quote && text.charAt(index + 1) != quote) {
+            quote = 0;
+            return 1;
+        }
+        return character == quote || (character == '\\' && hasBackslashEscapes) ? 2 : 1;
     }
 }

@@ -16,11 +16,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ShellTest {
     private static final List<ResultColumn> COLUMNS =
@@ -33,7 +35,7 @@ class ShellTest {
     private final FakeCoordinator coordinator = new FakeCoordinator(sql -> switch (sql) {
         case "rows" -> new Result(COLUMNS, ROWS);
         case "brackets" -> new Result(COLUMNS, BRACKET_ROWS);
-        case "empty" -> new Result(COLUMNS, List.of());
+        case "empty", "SHOW TABLES", "DESCRIBE \"a b\"" -> new Result(COLUMNS, List.of());
         case "controls" -> new Result(COLUMNS, List.of(List.of(1, "\033[2J\r\n\t\u009b" + (char) 0x202e + "$")));
         case "located here" -> throw new ZaffreException(ErrorCode.INVALID_SQL, "At line 1, column 9: Unknown name");
         default -> throw new ZaffreException(ErrorCode.INVALID_SQL, "Cannot parse " + sql);
@@ -73,7 +75,7 @@ class ShellTest {
                 error: INVALID_SQL: At line 3, column 17: Unknown name
                   located here
                           ^
-                error: Unknown command '\\import x', expected \\export FILE or \\q
+                error: Unknown command '\\import x'; \\? lists the commands
                 """);
     }
 
@@ -107,6 +109,33 @@ class ShellTest {
     void semicolonsInQuotesAndCommentsDoNotEndAStatement() {
         assertThat(StatementSplitter.splitScript("SELECT 'a;''b', \"c;\" -- it's;\n/*/ ; */ + 1;; SELECT 2; -- end"))
                 .containsExactly("SELECT 'a;''b', \"c;\" -- it's;\n/*/ ; */ + 1", "SELECT 2");
+    }
+
+    @Test
+    void theSplitterKnowsEscapeStringsAndNestedComments() {
+        assertThat(StatementSplitter.splitScript("E'a''\\';'; date'\\'; 1 /* /* */ ; */; /* open"))
+                .containsExactly("E'a''\\';'", "date'\\'", "1 /* /* */ ; */", "/* open");
+    }
+
+    @Test
+    void commandsListTablesAndColumnsAfterAByteOrderMark() throws IOException {
+        assertThat(runScript(OutputFormat.TABLE, "\uFEFF\\dt\n\\d ;\n\\d \"a b\";\nhelp"))
+                .isTrue();
+
+        assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n".repeat(3));
+        assertThat(errorOutput.toString()).contains("\\export FILE");
+    }
+
+    @Test
+    void anExportHasTheFormatOfItsExtensionOrIsRefused(@TempDir Path directory) throws IOException {
+        Path jsonFile = directory.resolve("a b.JSON");
+        Path parquetFile = directory.resolve("a.parquet");
+
+        runScript(OutputFormat.TABLE, "\\export '%s'\nrows;\n\\export %s\nrows".formatted(jsonFile, parquetFile));
+
+        assertThat(Json.TEXT.readValue(jsonFile.toFile(), Result.class)).isEqualTo(new Result(COLUMNS, ROWS));
+        assertThat(errorOutput.toString()).contains("a.parquet; expected a .csv or .json file");
+        assertThat(parquetFile).doesNotExist();
     }
 
     private boolean runScript(OutputFormat format, String script) throws IOException {
