@@ -6,10 +6,15 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An array indexed by the keys themselves, for dictionary codes and integers of small ranges. A slot holds the number of
+ * An array indexed by the keys themselves, for dictionary codes, {@link ValueCodes} and integers of small ranges. A slot holds the number of
  * an entry, which holds the address of a group. It is only a cache in front of the {@link HashIndex}, so it is simply
  * cleared when a range or a dictionary changes.
  */
@@ -20,10 +25,15 @@ final class DirectIndex {
     /** After ranges were too large, this many rows pass before the next attempt. */
     private static final int RETRY_ROW_COUNT = 1 << 20;
 
+    private static final int NO_KEY = -1;
+
     private final MemoryContext memory;
     private final Runnable beforeClear;
     private long[] indexes = {};
     private KeyRange[] ranges;
+
+    /** Present for each key whose range was too large. */
+    private final @Nullable ValueCodes[] valueCodes;
 
     /** Each int is an entry number plus one, or 0. */
     private Buffer slots = Buffer.EMPTY;
@@ -38,6 +48,7 @@ final class DirectIndex {
         this.beforeClear = beforeClear;
         this.memory = memory;
         ranges = new KeyRange[keyCount];
+        valueCodes = new ValueCodes[keyCount];
         Arrays.fill(ranges, KeyRange.EMPTY);
     }
 
@@ -47,7 +58,10 @@ final class DirectIndex {
         if (rowCountSinceRebuild <= 0 || !hasSupportedEncodings(keys)) {
             return false;
         }
-        return (slots.size() > 0 && computeIndexes(keys)) || (rebuild(keys) && computeIndexes(keys));
+        Batch denseKeys = encodeSparseKeys(keys);
+        return denseKeys != null
+                && ((slots.size() > 0 && computeIndexes(denseKeys))
+                        || (rebuild(denseKeys) && computeIndexes(denseKeys)));
     }
 
     /**
@@ -98,6 +112,24 @@ final class DirectIndex {
         return true;
     }
 
+    /** Returns {@code keys} with their value codes; absent, after clearing the index, if a key has too many values. */
+    private @Nullable Batch encodeSparseKeys(Batch keys) {
+        List<Vector> columns = new ArrayList<>(keys.columns());
+        for (int keyIndex = 0; keyIndex < valueCodes.length; keyIndex++) {
+            ValueCodes codes = valueCodes[keyIndex];
+            if (codes == null) {
+                continue;
+            }
+            Vector encoded = codes.encodeValues(columns.get(keyIndex), keys.rowCount());
+            if (encoded == null) {
+                restart(codes.wereValuesRepeated() ? keyIndex : NO_KEY);
+                return null;
+            }
+            columns.set(keyIndex, encoded);
+        }
+        return new Batch(keys.rowCount(), columns);
+    }
+
     private boolean computeIndexes(Batch keys) {
         indexes = ScratchArrays.ensureLength(indexes, keys.rowCount());
         Arrays.fill(indexes, 0, keys.rowCount(), 0);
@@ -116,22 +148,51 @@ final class DirectIndex {
             extendedRanges[keyIndex] = ranges[keyIndex].extend(keys.getColumn(keyIndex), keys.rowCount());
             slotCount *= extendedRanges[keyIndex].getOrdinalCount();
         }
-        boolean isTooLarge = slotCount > MAX_SLOT_COUNT || !memory.canGrow(4 * (long) slotCount);
-        if (!isTooLarge && slotCount > MAX_SLOTS_PER_ROW * (double) rowCountSinceRebuild) {
+        if (slotCount > MAX_SLOT_COUNT || !memory.canGrow(4 * (long) slotCount)) {
+            restart(findWidestIntegerKey(extendedRanges));
             return false;
         }
-        beforeClear.run();
-        entryCount = 0;
-        memory.free(slots);
-        if (isTooLarge) {
-            slots = Buffer.EMPTY;
-            Arrays.fill(ranges, KeyRange.EMPTY);
-            rowCountSinceRebuild = -RETRY_ROW_COUNT;
+        if (slotCount > MAX_SLOTS_PER_ROW * (double) rowCountSinceRebuild) {
             return false;
         }
+        freeSlots();
         slots = memory.allocateZeroed(4 * (long) slotCount);
         ranges = extendedRanges;
         rowCountSinceRebuild = 0;
         return true;
+    }
+
+    /** Returns the index of the key without codes that has the largest range, or {@link #NO_KEY}. */
+    private int findWidestIntegerKey(KeyRange[] keyRanges) {
+        return IntStream.range(0, keyRanges.length)
+                .filter(index -> keyRanges[index].dictionary() == null && valueCodes[index] == null)
+                .boxed()
+                .max(Comparator.comparingDouble(index -> keyRanges[index].getOrdinalCount()))
+                .orElse(NO_KEY);
+    }
+
+    /** Forgets the ranges. The next attempt has new codes for {@code sparseKeyIndex}, or is delayed if that is {@link #NO_KEY}. */
+    private void restart(int sparseKeyIndex) {
+        freeSlots();
+        Arrays.fill(ranges, KeyRange.EMPTY);
+        for (int keyIndex = 0; keyIndex < valueCodes.length; keyIndex++) {
+            ValueCodes codes = valueCodes[keyIndex];
+            if (codes != null && (sparseKeyIndex == NO_KEY || sparseKeyIndex == keyIndex)) {
+                codes.close();
+                valueCodes[keyIndex] = null;
+            }
+        }
+        if (sparseKeyIndex == NO_KEY) {
+            rowCountSinceRebuild = -RETRY_ROW_COUNT;
+        } else {
+            valueCodes[sparseKeyIndex] = new ValueCodes(memory);
+        }
+    }
+
+    private void freeSlots() {
+        beforeClear.run();
+        entryCount = 0;
+        memory.free(slots);
+        slots = Buffer.EMPTY;
     }
 }

@@ -22,6 +22,7 @@ final class DictionaryMemoEvaluator implements Evaluator {
     private final MemoryContext memory;
     private final VectorBuilder results;
     private final ScratchVector output;
+    private final @Nullable ResultDictionary resultDictionary;
     private @Nullable Dictionary dictionary;
     /** For each key (0 for NULL, else the code plus one), its index in {@code results} plus one; 0 if unknown. */
     private Buffer resultNumbers = Buffer.EMPTY;
@@ -30,7 +31,13 @@ final class DictionaryMemoEvaluator implements Evaluator {
     private int[] resultIndexes = new int[0];
     private int[] newRows = new int[0];
 
-    DictionaryMemoEvaluator(int columnIndex, SubsetEvaluator expression, Type type, MemoryContext memory) {
+    DictionaryMemoEvaluator(
+            int columnIndex,
+            SubsetEvaluator expression,
+            Type type,
+            @Nullable ResultDictionary resultDictionary,
+            MemoryContext memory) {
+        this.resultDictionary = resultDictionary;
         this.columnIndex = columnIndex;
         this.expression = expression;
         this.memory = memory;
@@ -50,7 +57,11 @@ final class DictionaryMemoEvaluator implements Evaluator {
         resultIndexes = RowIndexes.ensureCapacity(resultIndexes, rowCount);
         if (!tryFindResults(column, rowCount, resultNumbers, resultIndexes)) {
             int newCount = numberNewKeys(column, rowCount);
-            results.appendRange(expression.evaluate(batch, newRows, newCount), 0, newCount);
+            Vector newResults = expression.evaluate(batch, newRows, newCount);
+            results.appendRange(
+                    resultDictionary == null ? newResults : resultDictionary.encodeStrings(newResults, newCount),
+                    0,
+                    newCount);
         }
         return output.gather(results.build(), resultIndexes, rowCount);
     }

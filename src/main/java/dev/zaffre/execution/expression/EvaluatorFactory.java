@@ -15,6 +15,7 @@ import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates an expression into a tree of evaluators.
@@ -30,8 +31,21 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
         return switch (expression) {
             case ColumnReference column -> batch -> batch.getColumn(column.index());
             case Literal literal -> new ConstantEvaluator(literal, memory);
-            case Call call -> memoizes && readsOneStringColumn(call) ? createMemo(call) : createCall(call);
+            case Call call -> memoizes && readsOneStringColumn(call) ? createMemo(call, null) : createCall(call);
         };
+    }
+
+    /** Like {@link #createEvaluator}, but strings with few values get a dictionary in {@code dictionaryMemory}. */
+    Evaluator createOutputEvaluator(Expression expression, MemoryContext dictionaryMemory) {
+        if (expression.type().getLayout() != Layout.STRING) {
+            return createEvaluator(expression);
+        }
+        if (LabelEvaluator.canEvaluate(expression)) {
+            return LabelEvaluator.create(expression, this, dictionaryMemory);
+        }
+        return expression instanceof Call call && readsOneStringColumn(call)
+                ? createMemo(call, new ResultDictionary(memory, dictionaryMemory))
+                : createEvaluator(expression);
     }
 
     SubsetEvaluator createSubsetEvaluator(Expression expression) {
@@ -50,11 +64,12 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
         };
     }
 
-    private Evaluator createMemo(Call call) {
+    private Evaluator createMemo(Call call, @Nullable ResultDictionary resultDictionary) {
         return new DictionaryMemoEvaluator(
                 Expressions.findColumns(call).nextSetBit(0),
                 new EvaluatorFactory(memory, false).createSubsetEvaluator(call),
                 call.type(),
+                resultDictionary,
                 memory);
     }
 
@@ -77,7 +92,13 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
                                 arguments.getLast().type()),
                         scratch);
             case IN -> createInList(call, scratch);
-            case CASE -> new CaseEvaluator(createSubsetEvaluators(arguments), scratch);
+            case CASE ->
+                BlendingCaseEvaluator.canEvaluate(call)
+                        ? new BlendingCaseEvaluator(
+                                arguments.stream().map(this::createEvaluator).toList(),
+                                scratch,
+                                new ScratchVector(Type.BOOLEAN, memory))
+                        : new CaseEvaluator(createSubsetEvaluators(arguments), scratch);
             case COALESCE -> new CoalesceEvaluator(createSubsetEvaluators(arguments), scratch);
             case GREATEST, LEAST ->
                 new ExtremumEvaluator(

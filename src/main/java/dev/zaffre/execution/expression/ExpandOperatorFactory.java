@@ -19,7 +19,7 @@ public final class ExpandOperatorFactory implements OperatorFactory {
     @Override
     public Operator createOperator(OperatorContext context) {
         return new ExpandOperator(node.projectionLists().stream()
-                .map(expressions -> new Projection(expressions, context.getMemory()))
+                .map(expressions -> new Projection(expressions, context))
                 .toList());
     }
 

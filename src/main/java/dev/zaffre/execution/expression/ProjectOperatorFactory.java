@@ -20,7 +20,7 @@ public final class ProjectOperatorFactory implements OperatorFactory {
 
     @Override
     public Operator createOperator(OperatorContext context) {
-        return new ProjectOperator(node, context.getMemory());
+        return new ProjectOperator(node, context);
     }
 
     private static final class ProjectOperator extends StreamingOperator {
@@ -28,11 +28,12 @@ public final class ProjectOperatorFactory implements OperatorFactory {
         private final RowSubset selectedRows;
         private final Projection projection;
 
-        ProjectOperator(PlanNode.Project node, MemoryContext memory) {
+        ProjectOperator(PlanNode.Project node, OperatorContext context) {
+            MemoryContext memory = context.getMemory();
             Expression condition = node.filter();
             filter = condition == null ? null : new Predicate(condition, memory);
             selectedRows = new RowSubset(node.projections(), memory);
-            projection = new Projection(node.projections(), memory);
+            projection = new Projection(node.projections(), context);
         }
 
         @Override

@@ -2,7 +2,7 @@ package dev.zaffre.execution.expression;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Vector;
-import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.Expression;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,9 +11,11 @@ import java.util.List;
 final class Projection {
     private final List<Evaluator> evaluators;
 
-    Projection(List<Expression> expressions, MemoryContext memory) {
+    Projection(List<Expression> expressions, OperatorContext context) {
+        EvaluatorFactory factory = new EvaluatorFactory(context.getMemory());
         evaluators = expressions.stream()
-                .map(expression -> Evaluator.create(expression, memory))
+                .map(expression -> factory.createOutputEvaluator(
+                        expression, context.getFragment().memory()))
                 .toList();
     }
 

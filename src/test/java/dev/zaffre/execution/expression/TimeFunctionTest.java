@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the functions of dates and timestamps with java.time. */
 @PropertyDefaults(tries = 60)
 class TimeFunctionTest {
-    private static final int ROW_COUNT = 40;
+    private static final int ROW_COUNT = 300;
     private static final List<Type> TYPES = List.of(Type.TIMESTAMP);
 
     @Property(seed = "1")

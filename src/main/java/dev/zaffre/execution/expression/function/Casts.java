@@ -133,9 +133,6 @@ final class Casts {
     }
 
     private static void convertTimestampToDate(Invocation invocation) {
-        Buffer timestamps = invocation.getArgument(0).values();
-        for (int row = 0; row < invocation.rowCount(); row++) {
-            invocation.output().setLong(row, Math.floorDiv(timestamps.getLong(row), Calendar.MICROS_PER_DAY));
-        }
+        TimeFieldKernel.numberDays(invocation.getArgument(0).values(), invocation.rowCount(), invocation.output());
     }
 }

@@ -45,8 +45,21 @@ final class LikeKernel implements Kernel {
             if (pattern == null || !(hasConstantPattern || isCompiled(patterns, row))) {
                 pattern = compile(patterns, row);
             }
+            if (hasConstantPattern && pattern.hasInfix() && strings.dictionary() == null) {
+                matchRuns(pattern, strings.values(), row, invocation);
+                return;
+            }
             long start = strings.getStringAddress(row);
             output.setLong(row, pattern.matches(start, start + strings.getStringLength(row)) ? 1 : 0);
+        }
+    }
+
+    private static void matchRuns(LikePattern pattern, Buffer strings, int firstRow, Invocation invocation) {
+        int row = firstRow;
+        while (row < invocation.rowCount()) {
+            int endRow = Utf8.findRunEnd(strings, row, invocation.rowCount());
+            pattern.matchRun(strings, row, endRow, invocation.output());
+            row = endRow;
         }
     }
 

@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
 import dev.zaffre.memory.NativeMemory;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PrimitiveIterator;
 
@@ -21,6 +24,9 @@ final class LikePattern {
 
     private final Piece[][] segments;
     private final int suffixCodePointCount;
+
+    /** The longest piece between two {@code %}, or an empty one. */
+    private final Piece infix;
 
     /** Compiles {@code text}; the pattern is valid for as long as {@code literalBytes} is. */
     LikePattern(String text, int escape, ByteArena literalBytes) {
@@ -57,6 +63,12 @@ final class LikePattern {
         parsedSegments.add(pieces.toArray(Piece[]::new));
         segments = parsedSegments.toArray(Piece[][]::new);
         suffixCodePointCount = codePointCount;
+        infix = parsedSegments.stream()
+                .limit(segments.length - 1)
+                .skip(1)
+                .flatMap(Arrays::stream)
+                .max(Comparator.comparingInt(Piece::length))
+                .orElse(new Piece(0, 0, 0));
     }
 
     private static Piece takePiece(int wildcardCount, StringBuilder literal, ByteArena literalBytes) {
@@ -65,6 +77,28 @@ final class LikePattern {
         long address = literalBytes.allocate(bytes.length);
         NativeMemory.copyFromArray(bytes, 0, address, bytes.length);
         return new Piece(wildcardCount, address, bytes.length);
+    }
+
+    boolean hasInfix() {
+        return infix.length() > 0;
+    }
+
+    /**
+     * Stores 1 or 0 for each of a run of adjacent flat {@code strings}. One search for the infix passes all the strings that
+     * lack it.
+     */
+    void matchRun(Buffer strings, int firstRow, int endRow, Buffer output) {
+        long runEnd = strings.getLong(2L * endRow - 2) + strings.getLong(2L * endRow - 1);
+        long infixStart = Long.MIN_VALUE;
+        for (int row = firstRow; row < endRow; row++) {
+            long start = strings.getLong(2L * row);
+            long end = start + strings.getLong(2L * row + 1);
+            if (infixStart < start) {
+                long position = Utf8.find(start, runEnd, infix.address(), infix.length());
+                infixStart = position == Utf8.NOT_FOUND ? runEnd : position;
+            }
+            output.setLong(row, infixStart < end && matches(start, end) ? 1 : 0);
+        }
     }
 
     /** Returns whether the UTF-8 bytes between two addresses match. */

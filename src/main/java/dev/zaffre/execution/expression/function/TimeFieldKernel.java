@@ -6,6 +6,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.ScalarFunction;
+import java.util.Arrays;
 import java.util.Locale;
 
 /** EXTRACT and DATE_TRUNC. As in PostgreSQL, there is no year 0, and a century starts with its year 1. */
@@ -31,9 +32,18 @@ final class TimeFieldKernel implements Kernel {
         EPOCH
     }
 
+    /** The slots of the cache of results; they hold eleven years of days. */
+    private static final int CACHE_SLOT_COUNT = 4096;
+
+    /** Fewer rows do not amortize the allocation of the cache. */
+    private static final int MIN_CACHED_ROW_COUNT = 256;
+
     private final boolean truncates;
     private final boolean isDate;
     private final Field field;
+
+    /** Pairs of a period number, within which the result is constant, and that result. */
+    private long[] cache = new long[0];
 
     TimeFieldKernel(Call call) {
         truncates = call.function() == ScalarFunction.DATE_TRUNC;
@@ -57,19 +67,68 @@ final class TimeFieldKernel implements Kernel {
     @Override
     public void apply(Invocation invocation) {
         Buffer values = invocation.getArgument(1).values();
-        Buffer output = invocation.output();
+        if (invocation.rowCount() >= MIN_CACHED_ROW_COUNT) {
+            if (cache.length == 0) {
+                cache = new long[2 * CACHE_SLOT_COUNT];
+                // No period is in the slot of another.
+                Arrays.setAll(cache, index -> index / 2 + 1);
+            }
+            applyWithCache(invocation, values, numberPeriods(values, invocation.rowCount(), invocation.output()));
+            return;
+        }
         for (int row = 0; row < invocation.rowCount(); row++) {
-            long value = values.getLong(row);
-            long day = isDate ? value : Math.floorDiv(value, Calendar.MICROS_PER_DAY);
-            long timeMicros = isDate ? 0 : value - day * Calendar.MICROS_PER_DAY;
-            if (!truncates) {
-                output.setLong(row, extractField(day, timeMicros));
-            } else if (isDate) {
-                output.setLong(row, truncateDay(day));
-            } else if (!invocation.isNull(row)) {
-                output.setLong(row, Calendar.toTimestamp(truncateDay(day), truncateTime(timeMicros)));
+            if (!invocation.isNull(row)) {
+                invocation.output().setLong(row, computeResult(values.getLong(row)));
             }
         }
+    }
+
+    /** Returns the period number of each value, in {@code target} unless that is the value itself. */
+    private Buffer numberPeriods(Buffer values, int rowCount, Buffer target) {
+        return isDate
+                ? values
+                : switch (field) {
+                    case MICROSECOND, MILLISECOND, SECOND, MINUTE, EPOCH -> values;
+                    case HOUR -> numberHours(values, rowCount, target);
+                    default -> numberDays(values, rowCount, target);
+                };
+    }
+
+    private static Buffer numberHours(Buffer timestamps, int rowCount, Buffer target) {
+        for (int row = 0; row < rowCount; row++) {
+            target.setLong(row, Math.floorDiv(timestamps.getLong(row), Calendar.MICROS_PER_HOUR));
+        }
+        return target;
+    }
+
+    static Buffer numberDays(Buffer timestamps, int rowCount, Buffer target) {
+        for (int row = 0; row < rowCount; row++) {
+            target.setLong(row, Math.floorDiv(timestamps.getLong(row), Calendar.MICROS_PER_DAY));
+        }
+        return target;
+    }
+
+    private void applyWithCache(Invocation invocation, Buffer values, Buffer periods) {
+        long[] pairs = cache;
+        Buffer output = invocation.output();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            long period = periods.getLong(row);
+            int index = 2 * ((int) period & (CACHE_SLOT_COUNT - 1));
+            if (pairs[index] != period && !invocation.isNull(row)) {
+                pairs[index + 1] = computeResult(values.getLong(row));
+                pairs[index] = period;
+            }
+            output.setLong(row, pairs[index + 1]);
+        }
+    }
+
+    private long computeResult(long value) {
+        long day = isDate ? value : Math.floorDiv(value, Calendar.MICROS_PER_DAY);
+        long timeMicros = isDate ? 0 : value - day * Calendar.MICROS_PER_DAY;
+        if (!truncates) {
+            return extractField(day, timeMicros);
+        }
+        return isDate ? truncateDay(day) : Calendar.toTimestamp(truncateDay(day), truncateTime(timeMicros));
     }
 
     private long extractField(long day, long timeMicros) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
@@ -33,12 +34,23 @@ final class Utf8 {
         return new String(getBytes(vector, row), UTF_8);
     }
 
+    /** Returns the row, up to {@code endRow}, that ends the run of flat strings whose bytes follow those of {@code firstRow}. */
+    static int findRunEnd(Buffer strings, int firstRow, int endRow) {
+        for (int row = firstRow + 1; row < endRow; row++) {
+            if (strings.getLong(2L * row) != strings.getLong(2L * row - 2) + strings.getLong(2L * row - 1)) {
+                return row;
+            }
+        }
+        return endRow;
+    }
+
     static boolean isAscii(long start, long end) {
         long bits = 0;
-        for (long position = start; position < end; position += 8) {
-            bits |= getWord(position, end);
+        long position = start;
+        for (; position + 8 <= end; position += 8) {
+            bits |= NativeMemory.getLong(position);
         }
-        return (bits & HIGH_BITS) == 0;
+        return ((bits | getWord(position, end)) & HIGH_BITS) == 0;
     }
 
     static long countCodePoints(long start, long end) {
