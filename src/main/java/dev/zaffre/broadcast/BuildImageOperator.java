@@ -159,7 +159,8 @@ final class BuildImageOperator implements Operator {
     private Batch emitResult() {
         state = State.FINISHED;
         BatchBuilder output = new BatchBuilder(node.getOutputTypes(), context.getMemory());
-        output.appendJavaRow(List.of(BuildRequest.formatJson(new BuildRequest.Result(sections.resultNow()))));
+        output.appendJavaRow(List.of(BuildRequest.formatJson(
+                new BuildRequest.Result(sections.resultNow(), request.shared() ? List.of() : table.listBounds()))));
         return output.build(Batch.NO_SOURCE);
     }
 

@@ -39,9 +39,8 @@ final class BuildPlans {
         return appendBuild(subquery.images(), producers, root.root(), root.estimatedInputRowCount(), request, builder);
     }
 
-    static List<SectionDescriptor> parseResult(List<List<Object>> rows) {
-        return BuildRequest.parseJson((String) rows.getFirst().getFirst(), BuildRequest.Result.class)
-                .sections();
+    static BuildRequest.Result parseResult(List<List<Object>> rows) {
+        return BuildRequest.parseJson((String) rows.getFirst().getFirst(), BuildRequest.Result.class);
     }
 
     private static QueryPlan appendBuild(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.cache.SectionId.IndexSummary;
 import dev.zaffre.common.Json;
+import dev.zaffre.plan.ColumnBounds;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ record BuildRequest(
         @Nullable IndexSummary existingIndex) {
 
     /** The row that a BuildImage node emits. {@code sections} are in the order of {@link #listSectionNames}. */
-    record Result(List<SectionDescriptor> sections) {}
+    record Result(List<SectionDescriptor> sections, List<ColumnBounds> bounds) {}
 
     /** Returns the columns, followed by the index if it is requested. */
     List<String> listSectionNames() {

@@ -4,6 +4,7 @@ import dev.zaffre.broadcast.cache.SectionOrigin;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.plan.ColumnBounds;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,9 +14,14 @@ import java.util.List;
  * @param keys indexes into {@code columns}
  * @param columns in the order of the image's specification
  * @param coordinator the node that created the descriptor
+ * @param bounds known only for the image of a subquery
  */
 public record ImageDescriptor(
-        List<Integer> keys, List<SectionDescriptor> columns, SectionDescriptor index, NodeAddress coordinator) {
+        List<Integer> keys,
+        List<SectionDescriptor> columns,
+        SectionDescriptor index,
+        NodeAddress coordinator,
+        List<ColumnBounds> bounds) {
     /** The bytes of a header and a small dictionary. */
     private static final int MAX_COLUMN_OVERHEAD = 1 << 16;
 

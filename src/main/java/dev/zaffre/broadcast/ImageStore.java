@@ -5,11 +5,11 @@ import dev.zaffre.broadcast.cache.SectionDownloader;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.cache.SectionServer;
 import dev.zaffre.broadcast.join.ImageHandle;
+import dev.zaffre.broadcast.join.ImageRowsOperatorFactory;
 import dev.zaffre.broadcast.join.JoinDefinition;
 import dev.zaffre.broadcast.join.JoinIndex;
 import dev.zaffre.broadcast.join.JoinOperatorFactory;
 import dev.zaffre.broadcast.join.SelectionCache;
-import dev.zaffre.broadcast.join.UnmatchedRowsOperatorFactory;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
@@ -23,7 +23,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.PlanNode.BuildImage;
-import dev.zaffre.plan.PlanNode.UnmatchedRows;
+import dev.zaffre.plan.PlanNode.ImageRows;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,11 +113,10 @@ public final class ImageStore implements AutoCloseable {
         return new JoinIndex(openImage(descriptor, node.imageTypes(), columnIndexes, fragment), node.imageTypes());
     }
 
-    public OperatorFactory createUnmatchedRowsFactory(
-            UnmatchedRows node, ImageDescriptor descriptor, FragmentContext fragment) {
-        BitSet columnIndexes = UnmatchedRowsOperatorFactory.findImageColumns(node);
-        return new UnmatchedRowsOperatorFactory(
-                node, openImage(descriptor, node.imageTypes(), columnIndexes, fragment));
+    public OperatorFactory createImageRowsFactory(
+            ImageRows node, ImageDescriptor descriptor, FragmentContext fragment) {
+        BitSet columnIndexes = ImageRowsOperatorFactory.findImageColumns(node);
+        return new ImageRowsOperatorFactory(node, openImage(descriptor, node.imageTypes(), columnIndexes, fragment));
     }
 
     public static OperatorFactory createCompressionFactory(PlanNode.CompressStrings node) {

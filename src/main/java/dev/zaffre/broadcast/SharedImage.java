@@ -220,7 +220,10 @@ final class SharedImage {
                 .run(BuildPlans.createTablePlan(spec, List.copyOf(columns), request, builder))
                 .join();
         addLocations(
-                BuildPlans.parseResult(rows).stream().map(SectionDescriptor::id).toList(), builder);
+                BuildPlans.parseResult(rows).sections().stream()
+                        .map(SectionDescriptor::id)
+                        .toList(),
+                builder);
     }
 
     /** Adopts an index if none has a location, and keeps only the sections that belong to the adopted one. */
@@ -267,7 +270,7 @@ final class SharedImage {
         }
         SectionDescriptor indexSection = sections.removeLast();
         return new ImageDescriptor(
-                spec.keys(), sections, indexSection, cluster.transport().getAddress());
+                spec.keys(), sections, indexSection, cluster.transport().getAddress(), List.of());
     }
 
     /** Returns the columns, followed by the index. */

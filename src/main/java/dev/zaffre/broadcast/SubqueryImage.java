@@ -61,12 +61,14 @@ final class SubqueryImage {
                 });
     }
 
-    private ImageDescriptor holdImage(List<SectionDescriptor> sections, LiveWorker builder) {
+    private ImageDescriptor holdImage(BuildRequest.Result result, LiveWorker builder) {
+        List<SectionDescriptor> sections = result.sections();
         ImageDescriptor descriptor = new ImageDescriptor(
                 spec.keys(),
                 List.copyOf(sections.subList(0, sections.size() - 1)),
                 sections.getLast(),
-                cluster.transport().getAddress());
+                cluster.transport().getAddress(),
+                result.bounds());
         if (!descriptor.isInline()) {
             String imageId = descriptor.getImageId();
             long periodNanos = Math.max(1_000_000, leaseTimeout.toNanos() / RENEWALS_PER_TIMEOUT);

@@ -35,15 +35,13 @@ public final class JavaValues {
             return null;
         }
         return switch (vector.type().kind()) {
-            case BOOLEAN -> vector.getLong(row) != 0;
-            case TINYINT, SMALLINT, INTEGER, BIGINT -> vector.getLong(row);
             case REAL, DOUBLE -> vector.getDouble(row);
             case DECIMAL ->
                 new BigDecimal(getUnscaled(vector, row), vector.type().scale());
             case VARCHAR -> new String(getBytes(vector, row), UTF_8);
             case VARBINARY -> getBytes(vector, row);
-            case DATE -> LocalDate.ofEpochDay(vector.getLong(row));
-            case TIMESTAMP -> toDateTime(vector.getLong(row));
+            case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP ->
+                fromLong(vector.type(), vector.getLong(row));
         };
     }
 
@@ -77,6 +75,17 @@ public final class JavaValues {
             case LocalDateTime time ->
                 time.toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND + time.getLong(ChronoField.MICRO_OF_SECOND);
             default -> ((Number) value).longValue();
+        };
+    }
+
+    /** The inverse of {@link #toLong}. */
+    public static Object fromLong(Type type, long stored) {
+        return switch (type.kind()) {
+            case BOOLEAN -> stored != 0;
+            case DECIMAL -> BigDecimal.valueOf(stored, type.scale());
+            case DATE -> LocalDate.ofEpochDay(stored);
+            case TIMESTAMP -> toDateTime(stored);
+            default -> stored;
         };
     }
 

@@ -16,7 +16,7 @@ public enum JoinType {
     NULL_AWARE_MARK,
     /**
      * Nothing for each row. At its end, a task emits a bitmap of the build rows that matched, as (word index, bits)
-     * BIGINT pairs, for {@link PlanNode.UnmatchedRows}.
+     * BIGINT pairs, for {@link PlanNode.ImageRows}.
      */
     MATCHED_ROWS
 }

@@ -109,10 +109,12 @@ public sealed interface PlanNode {
 
     /**
      * Reads every bitmap of a {@link JoinType#MATCHED_ROWS} join, in one task, and emits the image's rows that pass
-     * {@code buildFilter} and are in none of them. With an inner join, that makes a join that preserves the build side.
+     * {@code buildFilter} and are in one of them if {@code matched}, and otherwise in none. That makes the joins that preserve
+     * or filter the build side.
      */
-    record UnmatchedRows(
+    record ImageRows(
             PlanNode input,
+            boolean matched,
             int imageId,
             List<Type> imageTypes,
             @Nullable Expression buildFilter,

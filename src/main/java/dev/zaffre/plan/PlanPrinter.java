@@ -72,9 +72,9 @@ public final class PlanPrinter {
                 "BroadcastJoin " + join.joinType() + " image=" + join.imageId() + " keys=" + join.probeKeys()
                         + formatOption("build_filter", join.buildFilter()) + formatOption("residual", join.residual())
                         + " outputs=" + join.probeOutputs() + join.buildOutputs();
-            case PlanNode.UnmatchedRows rows ->
-                "UnmatchedRows image=" + rows.imageId() + formatOption("build_filter", rows.buildFilter()) + " outputs="
-                        + rows.buildOutputs();
+            case PlanNode.ImageRows rows ->
+                (rows.matched() ? "MatchedRows" : "UnmatchedRows") + " image=" + rows.imageId()
+                        + formatOption("build_filter", rows.buildFilter()) + " outputs=" + rows.buildOutputs();
             case PlanNode.CompressStrings _ -> "CompressStrings";
             case PlanNode.BuildImage _ -> "BuildImage";
             case PlanNode.LookupJoin join ->

@@ -41,8 +41,8 @@ record WorkerBindings(
         return switch (step) {
             case PlanNode.BroadcastJoin join ->
                 services.images().createJoinFactory(join, getImage(join.imageId()), fragment);
-            case PlanNode.UnmatchedRows rows ->
-                services.images().createUnmatchedRowsFactory(rows, getImage(rows.imageId()), fragment);
+            case PlanNode.ImageRows rows ->
+                services.images().createImageRowsFactory(rows, getImage(rows.imageId()), fragment);
             case PlanNode.CompressStrings compression -> ImageStore.createCompressionFactory(compression);
             case PlanNode.BuildImage build -> services.images().createBuildFactory(build);
             case PlanNode.LookupJoin join -> services.lookups().createJoinFactory(join, lookupVersions, fragment);

@@ -14,7 +14,7 @@ import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
-import dev.zaffre.plan.PlanNode.UnmatchedRows;
+import dev.zaffre.plan.PlanNode.ImageRows;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.RandomRows;
@@ -101,11 +101,15 @@ class RandomJoinTest {
             words.addAll(cluster.workers
                     .get(1)
                     .runJoin(createJoin(), descriptor, probeRows.subList(middle, probeRows.size())));
-            UnmatchedRows node = new UnmatchedRows(
-                    createJoin(), TestTable.IMAGE_ID, types, createFilter(), TestTable.listIndexes(types.size()));
+            ImageRows node = new ImageRows(
+                    createJoin(),
+                    false,
+                    TestTable.IMAGE_ID,
+                    types,
+                    createFilter(),
+                    TestTable.listIndexes(types.size()));
             OperatorFactory factory = worker.store()
-                    .createUnmatchedRowsFactory(
-                            node, descriptor, worker.harness().getFragment());
+                    .createImageRowsFactory(node, descriptor, worker.harness().getFragment());
             try {
                 return worker.harness()
                         .run(OperatorHarness.createSource(node.input().getOutputTypes(), words), factory);

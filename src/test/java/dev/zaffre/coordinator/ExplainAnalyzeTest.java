@@ -97,6 +97,15 @@ class ExplainAnalyzeTest {
     }
 
     @Test
+    void theResultOfASubqueryNarrowsTheScan() throws IOException {
+        List<String> lines =
+                analyzeQuery("SELECT quantity FROM sales WHERE sale_date = (SELECT max(sale_date) FROM sales)");
+
+        assertThat(readValue(lines, Pattern.quote("Scan sales[sale_date, quantity]"), "rows"))
+                .isEqualTo(readValue(lines, "Result", "rows"));
+    }
+
+    @Test
     void aFailureOfTheQueryIsTheError() {
         QueryRows.assertFailure(ErrorCode.ARITHMETIC_ERROR, () -> analyzeQuery("SELECT 1 / (quantity - 1) FROM sales"));
         QueryRows.assertFailure(ErrorCode.INVALID_SQL, () -> analyzeQuery(""));

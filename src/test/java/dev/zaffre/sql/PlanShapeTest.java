@@ -6,11 +6,13 @@ import static dev.zaffre.sql.Plans.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.Configuration;
+import dev.zaffre.plan.ColumnBounds;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanPrinter;
 import dev.zaffre.plan.QueryPlan;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,7 +167,7 @@ class PlanShapeTest {
                 .containsExactly(
                         "SOURCE: sales, MATCHED_ROWS -> Gather",
                         "SOURCE: sales, INNER, Project -> Gather",
-                        "SINGLE: RemoteSource, UnmatchedRows, Project -> Gather",
+                        "SINGLE: RemoteSource, ImageRows, Project -> Gather",
                         "ROOT: RemoteSource");
     }
 
@@ -199,6 +201,65 @@ class PlanShapeTest {
 
         assertThat(plan.images()).singleElement().isInstanceOf(ImageSpec.TableImage.class);
         assertThat(PlanPrinter.print(plan)).containsSubsequence("Scan sales", "MATCHED_ROWS", "UnmatchedRows");
+    }
+
+    @Test
+    void groupingSetsCopyGroupsInsteadOfRows() {
+        assertThat(describeShape("SELECT channel, quantity, sum(amount) FROM sales GROUP BY ROLLUP (channel, quantity)")
+                        .getFirst())
+                .isEqualTo("SOURCE: sales, Partial -> Gather");
+    }
+
+    @Test
+    void distinctAggregatesWithManyValuesScanSeparately() {
+        assertThat(
+                        describeShape(
+                                "SELECT channel, count(DISTINCT customer_id), count(DISTINCT product_id), sum(amount) FROM sales GROUP BY 1"))
+                .filteredOn(fragment -> fragment.startsWith("SOURCE"))
+                .hasSize(3)
+                .noneMatch(fragment -> fragment.contains("Expand"));
+    }
+
+    @Test
+    void outerJoinThatOnlyAddsGroupsScansTheFactTableOnce() {
+        assertThat(PlanPrinter.print(plan(
+                        "SELECT store_name, count(sale_id) FROM store LEFT JOIN sales USING (store_id) GROUP BY 1")))
+                .containsOnlyOnce("Scan sales");
+    }
+
+    @Test
+    void boundsOfASubqueryNarrowTheScanOnlyIfThatSkipsSplits() {
+        QueryPlan plan = plan(
+                "SELECT amount FROM sales WHERE sale_date > (SELECT max(sale_date) FROM sales) - INTERVAL '7 days'");
+        List<ColumnBounds> bounds = List.of(new ColumnBounds(0, 10, 10));
+
+        assertThat(PlanPrinter.print(
+                        new SubqueryBounds(_ -> bounds, scan -> scan.filter() == null ? 100 : 1).narrowScans(plan)))
+                .contains("filter=(sale_date >= '1970-01-05')");
+        assertThat(new SubqueryBounds(_ -> bounds, _ -> 100).narrowScans(plan)).isEqualTo(plan);
+    }
+
+    @Test
+    void clusteredColumnGetsItsExtremeFromATopNAndItsBoundsFromADimension() {
+        RetailCatalog catalog = new RetailCatalog();
+        catalog.candidateRowCount = 1_000;
+        QueryPlanner planner = new QueryPlanner(catalog, Configuration.DEFAULTS);
+
+        assertThat(describeShape(planner.plan("SELECT max(sale_date) FROM sales")))
+                .contains("SOURCE: sales, Sort -> Gather");
+        assertThat(PlanPrinter.print(planner.plan(
+                        "SELECT amount FROM sales JOIN \"Events\" e ON e.date = sale_date WHERE e.year = 2026")))
+                .contains("[min(#0), max(#0)]");
+    }
+
+    @Test
+    void semiJoinOfADimensionMarksItsSharedImage() {
+        RetailCatalog catalog = new RetailCatalog();
+        catalog.workerCount = 3;
+        QueryPlan plan = new QueryPlanner(catalog, Configuration.DEFAULTS)
+                .plan("SELECT sku FROM product WHERE product_id IN (SELECT product_id FROM sales)");
+
+        assertThat(PlanPrinter.print(plan)).containsSubsequence("Scan sales", "MATCHED_ROWS", "MatchedRows");
     }
 
     @Test

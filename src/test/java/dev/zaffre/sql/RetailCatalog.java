@@ -76,6 +76,7 @@ public final class RetailCatalog implements Catalog {
 
     boolean knowsUniqueKeys = true;
     int workerCount = 300;
+    long candidateRowCount = Long.MAX_VALUE;
 
     static TableSchema createTable(String name, long rowCount, String lookupKey, TableColumn... columns) {
         return new TableSchema(name, "v1", List.of(columns), rowCount, lookupKey);
@@ -92,7 +93,7 @@ public final class RetailCatalog implements Catalog {
 
     @Override
     public long countCandidateRows(PlanNode.Scan scan) {
-        return Long.MAX_VALUE;
+        return candidateRowCount;
     }
 
     @Override

@@ -80,11 +80,12 @@ final class BucketTable implements WordTable {
             int blockSize = Math.min(BLOCK_SIZE, count - start);
             prefetchForInsert(words, start, blockSize, scratch);
             for (int index = start; index < start + blockSize; index++) {
-                int result = insertWord(words[index], rows[index]);
-                if (result < 0) {
-                    return result;
+                int firstRow = insertWord(words[index], rows[index]);
+                if (firstRow == NO_ROW) {
+                    return -1;
                 }
-                duplicateCount += result;
+                duplicateCount += firstRow == rows[index] ? 0 : 1;
+                rows[index] = firstRow;
             }
         }
         return duplicateCount;
@@ -234,7 +235,7 @@ final class BucketTable implements WordTable {
         }
     }
 
-    /** Returns 0 for a new word, 1 for a duplicate and -1 if every attempt overflows. */
+    /** Returns the first row of {@code word}, or {@link #NO_ROW} if every attempt overflows. */
     private int insertWord(long word, int row) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             long hash = mix(word + getSalt(attempt), MULTIPLIER);
@@ -243,17 +244,17 @@ final class BucketTable implements WordTable {
             long tagMatches = matchTags(control, hash);
             long slot = tagMatches == 0 ? 0 : NativeMemory.getLong(bucketAddress + getSlotOffset(tagMatches));
             if (slot != 0 && (slot ^ encodeSlot(hash, attempt, rowBits)) >>> rowBits == 0) {
-                return 1;
+                return (int) (slot & ((1L << rowBits) - 1)) - 1;
             }
             int usedCount = countUsedSlots(bucketAddress, control);
             if (slot == 0 && usedCount < SLOT_COUNT) {
                 NativeMemory.setLong(bucketAddress + 8L * usedCount, encodeSlot(hash, attempt, rowBits) | (row + 1));
                 NativeMemory.setLong(bucketAddress + CONTROL_OFFSET, control | ((hash & 0xFF) << (8 * usedCount)));
-                return 0;
+                return row;
             }
             NativeMemory.setLong(bucketAddress + CONTROL_OFFSET, control | getOverflowMask(hash));
         }
-        return -1;
+        return NO_ROW;
     }
 
     /** Slots fill in order, and only one of them can have the tag 0. */

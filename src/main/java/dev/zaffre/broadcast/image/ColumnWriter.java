@@ -65,25 +65,12 @@ public final class ColumnWriter implements SectionWriter {
     }
 
     private void writeWords(int wordIndex, SectionCursor cursor) {
-        WordRange range = new WordRange();
-        table.visitBatches(List.of(columnIndex), (batch, _) -> {
-            addToRange(batch.getColumn(0), batch.rowCount(), wordIndex, range);
-            return true;
-        });
+        WordRange range = table.getWordRange(columnIndex, wordIndex);
         PackedArray words = PackedArray.create(cursor, table.getRowCount(), range.getMinimum(), range.getMaximum());
         table.visitBatches(List.of(columnIndex), (batch, firstRow) -> {
             packWords(batch.getColumn(0), batch.rowCount(), wordIndex, words, firstRow);
             return true;
         });
-    }
-
-    private static void addToRange(Vector column, int count, int wordIndex, WordRange range) {
-        long wordCount = column.getWordCount();
-        for (int row = 0; row < count; row++) {
-            if (!column.isNull(row)) {
-                range.add(column.values().getLong(wordCount * row + wordIndex));
-            }
-        }
     }
 
     private static void packWords(Vector column, int count, int wordIndex, PackedArray words, int firstRow) {

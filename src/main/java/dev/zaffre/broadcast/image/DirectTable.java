@@ -25,6 +25,7 @@ record DirectTable(long minimum, long wordCount, Buffer slots) implements WordTa
             if (slots.getInt(slot) == 0) {
                 slots.setInt(slot, rows[index] + 1);
             } else {
+                rows[index] = slots.getInt(slot) - 1;
                 duplicateCount++;
             }
         }

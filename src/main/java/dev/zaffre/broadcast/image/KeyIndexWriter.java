@@ -1,5 +1,7 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.memory.Buffer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,12 +13,17 @@ public final class KeyIndexWriter implements SectionWriter {
 
     private static final int MAX_EXTRA_DIRECT_SLOTS = 256;
 
+    private static final int NULL_KEY = -1;
+
     private final StagedTable staged;
     private final List<Integer> keys;
     private final int rowCount;
     private final KeyProbe probe;
     private int indexedRowCount;
     private int duplicateCount;
+
+    /** For each row, its distance from the first row with its word, or {@link #NULL_KEY}. It lies past the end of the section. */
+    private Buffer distances = Buffer.EMPTY;
 
     public KeyIndexWriter(StagedTable staged, List<Integer> keys) {
         this.staged = staged;
@@ -27,51 +34,61 @@ public final class KeyIndexWriter implements SectionWriter {
 
     @Override
     public long getMaxSize() {
-        return BucketTable.getSize(rowCount) + 4L * MAX_EXTRA_DIRECT_SLOTS + 8L * rowCount + SectionCursor.MAX_OVERHEAD;
+        return BucketTable.getSize(rowCount)
+                + 4L * MAX_EXTRA_DIRECT_SLOTS
+                + 12L * rowCount
+                + SectionCursor.MAX_OVERHEAD;
     }
 
     @Override
     public long write(Buffer target) {
         SectionCursor cursor = new SectionCursor(target);
+        distances = target.slice(target.size() - 4L * rowCount, 4L * rowCount);
         WordRange range = findWordRange();
         cursor.writeLong(rowCount);
-        cursor.writeBoolean(indexedRowCount < rowCount);
+        Buffer nullKeyField = cursor.take(Long.BYTES);
         long span = range.getMaximum() - range.getMinimum();
         long maxSlotCount =
                 Math.min(Integer.MAX_VALUE, (long) MAX_DIRECT_SLOTS_PER_ROW * rowCount + MAX_EXTRA_DIRECT_SLOTS);
         boolean isDirect = Long.compareUnsigned(span, maxSlotCount) < 0;
         cursor.writeBoolean(isDirect);
-        WordTable table = isDirect ? writeDirectTable(range.getMinimum(), span + 1, cursor) : writeBucketTable(cursor);
+        if (isDirect) {
+            writeDirectTable(range.getMinimum(), span + 1, cursor);
+        } else {
+            writeBucketTable(cursor);
+        }
+        nullKeyField.setLong(0, indexedRowCount < rowCount ? 1 : 0);
         cursor.writeBoolean(duplicateCount > 0);
         if (duplicateCount > 0) {
-            writeGroups(table, RowGroups.take(cursor, rowCount));
+            writeGroups(RowGroups.take(cursor, rowCount));
         }
         return cursor.getSectionSize();
     }
 
     private WordRange findWordRange() {
+        if (keys.size() == 1 && staged.getType(keys.getFirst()).getLayout() == Layout.LONG) {
+            return staged.getWordRange(keys.getFirst(), 0);
+        }
+        // Without keys, all words are the hash of no columns. Other hashes are sparse.
         WordRange range = new WordRange();
-        staged.visitBatches(keys, (batch, _) -> {
-            int count = probe.loadWords(batch);
-            long[] words = probe.getWords();
-            for (int index = 0; index < count; index++) {
-                range.add(words[index]);
-            }
-            indexedRowCount += count;
-            return true;
-        });
+        if (keys.isEmpty()) {
+            probe.loadWords(new Batch(1, List.of()));
+            range.add(probe.getWords()[0]);
+        } else {
+            range.add(0);
+            range.add(Long.MAX_VALUE);
+        }
         return range;
     }
 
-    private WordTable writeDirectTable(long minimum, long wordCount, SectionCursor cursor) {
+    private void writeDirectTable(long minimum, long wordCount, SectionCursor cursor) {
         cursor.writeLong(minimum);
         cursor.writeLong(wordCount);
         WordTable table = new DirectTable(minimum, wordCount, cursor.take(DirectTable.getSize(wordCount)));
         tryInsertRows(table);
-        return table;
     }
 
-    private WordTable writeBucketTable(SectionCursor cursor) {
+    private void writeBucketTable(SectionCursor cursor) {
         Buffer seedField = cursor.take(Long.BYTES);
         cursor.alignTo(BucketTable.BUCKET_SIZE);
         Buffer buckets = cursor.take(BucketTable.getSize(rowCount));
@@ -79,7 +96,7 @@ public final class KeyIndexWriter implements SectionWriter {
             WordTable table = new BucketTable(buckets, rowCount, seed);
             if (tryInsertRows(table)) {
                 seedField.setLong(0, seed);
-                return table;
+                return;
             }
             buckets.fill((byte) 0);
         }
@@ -87,37 +104,46 @@ public final class KeyIndexWriter implements SectionWriter {
 
     private boolean tryInsertRows(WordTable table) {
         duplicateCount = 0;
+        indexedRowCount = 0;
         return staged.visitBatches(keys, (batch, firstRow) -> {
-            int batchDuplicateCount = probe.insertWords(table, probe.loadWords(batch), firstRow);
+            int count = probe.loadWords(batch);
+            int batchDuplicateCount = probe.insertWords(table, count, firstRow);
+            if (batchDuplicateCount > 0 || count < batch.rowCount()) {
+                storeDistances(firstRow, batch.rowCount(), count);
+            }
+            indexedRowCount += count;
             duplicateCount += batchDuplicateCount;
             return batchDuplicateCount >= 0;
         });
     }
 
+    private void storeDistances(int firstRow, int batchRowCount, int wordCount) {
+        distances.slice(4L * firstRow, 4L * batchRowCount).fill((byte) NULL_KEY);
+        for (int index = 0; index < wordCount; index++) {
+            int row = firstRow + probe.getWordRows()[index];
+            distances.setInt(row, row - probe.getFirstRows()[index]);
+        }
+    }
+
     /** A counting sort by first row, in which {@code starts[r + 1]} is the cursor of group {@code r}. */
-    private void writeGroups(WordTable table, RowGroups groups) {
+    private void writeGroups(RowGroups groups) {
         Buffer cursors = groups.starts().slice(4, 4L * rowCount);
-        staged.visitBatches(keys, (batch, _) -> {
-            int count = probe.findWords(table, probe.loadWords(batch));
-            for (int index = 0; index < count; index++) {
-                getAndIncrement(cursors, probe.getFirstRows()[index]);
+        for (int row = 0; row < rowCount; row++) {
+            if (distances.getInt(row) != NULL_KEY) {
+                getAndIncrement(cursors, row - distances.getInt(row));
             }
-            return true;
-        });
+        }
         int start = 0;
         for (int row = 0; row < rowCount; row++) {
             int groupSize = cursors.getInt(row);
             cursors.setInt(row, start);
             start += groupSize;
         }
-        staged.visitBatches(keys, (batch, firstRow) -> {
-            int count = probe.findWords(table, probe.loadWords(batch));
-            for (int index = 0; index < count; index++) {
-                int position = getAndIncrement(cursors, probe.getFirstRows()[index]);
-                groups.rows().setInt(position, firstRow + probe.getProbeRows()[index]);
+        for (int row = 0; row < rowCount; row++) {
+            if (distances.getInt(row) != NULL_KEY) {
+                groups.rows().setInt(getAndIncrement(cursors, row - distances.getInt(row)), row);
             }
-            return true;
-        });
+        }
     }
 
     private static int getAndIncrement(Buffer counters, int index) {

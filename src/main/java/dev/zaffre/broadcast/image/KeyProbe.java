@@ -76,8 +76,12 @@ public final class KeyProbe {
         return scratch.words;
     }
 
-    /** Looks the loaded words up, as {@link #findMatches} does. */
-    int findWords(WordTable table, int count) {
+    /** Returns the batch row of each loaded word. */
+    int[] getWordRows() {
+        return wordRows;
+    }
+
+    private int findWords(WordTable table, int count) {
         table.findRows(scratch.words, count, firstRows, scratch);
         return removeMisses(firstRows, wordRows, count, probeRows);
     }

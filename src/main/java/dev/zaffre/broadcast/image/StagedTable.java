@@ -9,6 +9,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.ColumnBounds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,10 @@ public final class StagedTable implements AutoCloseable {
     private static final class StagedColumn {
         final Type type;
         final StagingFile file;
+
+        /** For each word of the non-NULL values, unless they are strings. */
+        final List<WordRange> wordRanges = List.of(new WordRange(), new WordRange());
+
         Buffer frames = Buffer.EMPTY;
         long rawSize;
         boolean mayHaveNulls;
@@ -73,6 +79,16 @@ public final class StagedTable implements AutoCloseable {
         return columns.stream().mapToLong(column -> column.rawSize).sum();
     }
 
+    public List<ColumnBounds> listBounds() {
+        return IntStream.range(0, columns.size())
+                .filter(index -> getType(index).getLayout() == Layout.LONG)
+                .mapToObj(index -> new ColumnBounds(
+                        index,
+                        getWordRange(index, 0).getMinimum(),
+                        getWordRange(index, 0).getMaximum()))
+                .toList();
+    }
+
     /** Returns the bytes that {@link #flush} would write. */
     public long getBufferedSize() {
         return columns.stream()
@@ -93,6 +109,11 @@ public final class StagedTable implements AutoCloseable {
                     ? 4L * count + values.sumStringLengths(count)
                     : 8L * values.getWordCount() * count;
             column.mayHaveNulls |= values.nulls() != null;
+            if (values.getLayout() != Layout.STRING) {
+                for (int wordIndex = 0; wordIndex < values.getWordCount(); wordIndex++) {
+                    column.wordRanges.get(wordIndex).addWords(values, count, wordIndex);
+                }
+            }
         }
         blocks.add(new Block(batch.sourceId(), count, offsets));
         rowCount = Math.addExact(rowCount, count);
@@ -150,6 +171,10 @@ public final class StagedTable implements AutoCloseable {
 
     long getRawSize(int columnIndex) {
         return columns.get(columnIndex).rawSize;
+    }
+
+    WordRange getWordRange(int columnIndex, int wordIndex) {
+        return columns.get(columnIndex).wordRanges.get(wordIndex);
     }
 
     boolean mayHaveNulls(int columnIndex) {

@@ -10,7 +10,10 @@ sealed interface WordTable permits DirectTable, BucketTable {
     /** Stores the row of each of the first {@code count} of {@code words}, or {@link #NO_ROW}, in {@code rows}. */
     void findRows(long[] words, int count, int[] rows, ProbeScratch scratch);
 
-    /** Adds the words that are new, and returns how many were not; a negative number if the table cannot hold them. */
+    /**
+     * Adds the words that are new, and replaces the row of each other by its first row. Returns how many were not new; a
+     * negative number if the table cannot hold them.
+     */
     int insertWords(long[] words, int[] rows, int count, ProbeScratch scratch);
 
     /** Calls {@code action} with the word of each entry whose row is in {@code rowBitmap}. */

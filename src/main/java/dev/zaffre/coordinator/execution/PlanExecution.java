@@ -17,12 +17,14 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.SubqueryBounds;
 import dev.zaffre.storage.Split;
 import dev.zaffre.storage.TableSnapshot;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -78,7 +80,7 @@ final class PlanExecution {
                 try {
                     scope.checkCancellation();
                     sampleRanges();
-                    runAttempt(new LayoutRequest(plan, tables, listRemainingSplits(target)), target, monitor);
+                    runAttempt(new LayoutRequest(narrowScans(), tables, listRemainingSplits(target)), target, monitor);
                     return;
                 } catch (ZaffreException failure) {
                     acceptance.completeExceptionally(failure);
@@ -97,6 +99,15 @@ final class PlanExecution {
             acceptance.complete(null);
             images.releaseLease();
         }
+    }
+
+    private QueryPlan narrowScans() {
+        Map<Integer, ImageDescriptor> descriptors = images.acquireDescriptors();
+        return new SubqueryBounds(
+                        imageId ->
+                                Objects.requireNonNull(descriptors.get(imageId)).bounds(),
+                        tables::countCandidateRows)
+                .narrowScans(plan);
     }
 
     private void prepareRetry(ZaffreException failure, Duration backoff, ResultTarget target) {

@@ -27,8 +27,6 @@ import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Expand;
 import dev.zaffre.sql.logical.Relation.Extend;
-import dev.zaffre.sql.logical.Relation.Union;
-import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
@@ -288,10 +286,7 @@ final class AggregateBinder {
             }
         }
         List<ColumnReference> outputs = concatenate(groupKeys, values);
-        Relation expanded = new Expand(rows, outputs, projectionLists);
-        return seedRows.isEmpty()
-                ? expanded
-                : new Union(List.of(expanded, new Values(outputs, seedRows)), outputs, List.of(outputs, outputs));
+        return Relations.addRows(new Expand(rows, outputs, projectionLists), outputs, seedRows);
     }
 
     private ColumnReference getField(int index) {

@@ -135,6 +135,8 @@ public sealed interface Relation {
         FULL,
         /** The right rows without a match. Only the last rewrite of the optimizer creates it. */
         RIGHT_ANTI,
+        /** The right rows with a match; see {@link #RIGHT_ANTI}. */
+        RIGHT_SEMI,
         SEMI,
         ANTI,
         MARK,
@@ -144,8 +146,9 @@ public sealed interface Relation {
             return this == INNER || this == LEFT || preservesRight();
         }
 
+        /** Returns whether some rows come from the right side alone, once all left rows are known. */
         public boolean preservesRight() {
-            return this == RIGHT || this == FULL || this == RIGHT_ANTI;
+            return this == RIGHT || this == FULL || this == RIGHT_ANTI || this == RIGHT_SEMI;
         }
     }
 }

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Expand;
@@ -54,6 +55,19 @@ public final class Relations {
 
     public static Relation extend(Relation input, Map<ColumnReference, Expression> assignments) {
         return assignments.isEmpty() ? input : new Extend(input, assignments);
+    }
+
+    public static Relation addNullColumns(Relation input, List<ColumnReference> columns) {
+        Map<ColumnReference, Expression> nulls = new LinkedHashMap<>();
+        columns.forEach(column -> nulls.put(column, new Literal(column.type(), null)));
+        return extend(input, nulls);
+    }
+
+    /** Returns {@code columns} of {@code input}, and the constant {@code rows}. */
+    public static Relation addRows(Relation input, List<ColumnReference> columns, List<List<Literal>> rows) {
+        return rows.isEmpty()
+                ? input
+                : new Union(List.of(input, new Values(columns, rows)), columns, List.of(columns, columns));
     }
 
     /** Returns a relation with the columns of {@code relation} and no rows. */

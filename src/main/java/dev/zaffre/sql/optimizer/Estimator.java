@@ -2,6 +2,7 @@ package dev.zaffre.sql.optimizer;
 
 import static dev.zaffre.sql.logical.Scalars.isCall;
 
+import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Catalog;
@@ -11,6 +12,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.JoinKey;
@@ -26,6 +28,7 @@ import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -36,6 +39,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +84,31 @@ public final class Estimator {
                                 > SELECTIVE_FRACTION * scan.table().rowCount());
     }
 
+    /** Returns whether few splits of the table of {@code scan} can have the middle value of {@code column}. */
+    boolean isClustered(Scan scan, ColumnReference column) {
+        TableColumn statistics = scan.columns().get(column);
+        if (statistics == null
+                || scan.table().lookupKey() != null
+                || column.type().getLayout() != Layout.LONG
+                || statistics.minimum() == null
+                || statistics.maximum() == null) {
+            return false;
+        }
+        Type type = column.type();
+        long middle = JavaValues.toLong(
+                                type,
+                                Objects.requireNonNull(statistics.minimum().getValue()))
+                        / 2
+                + JavaValues.toLong(
+                                type,
+                                Objects.requireNonNull(statistics.maximum().getValue()))
+                        / 2;
+        Expression filter =
+                Scalars.test(ScalarFunction.EQUAL, column, Literal.of(type, JavaValues.fromLong(type, middle)));
+        return catalog.countCandidateRows(new Scan(scan.table(), scan.columns(), List.of(filter)).toPlanNode(List.of()))
+                < SELECTIVE_FRACTION * scan.table().rowCount();
+    }
+
     int getWorkerCount() {
         return catalog.getWorkerCount();
     }
@@ -115,6 +144,9 @@ public final class Estimator {
             case Join join -> {
                 double rowCount =
                         estimateRowCount(join.left()) * estimateFanOut(join.kind(), join.right(), join.conditions());
+                if (join.kind() == JoinKind.RIGHT_SEMI) {
+                    yield Math.min(rowCount, estimateRowCount(join.right()));
+                }
                 yield join.kind().preservesRight() ? Math.max(rowCount, estimateRowCount(join.right())) : rowCount;
             }
         };
@@ -146,7 +178,7 @@ public final class Estimator {
                 / Math.min(keyCount, Math.max(1, Math.max(rightLimit, rightCount)))
                 * estimateSelectivity(residual);
         return switch (kind) {
-            case INNER, RIGHT -> matchCount;
+            case INNER, RIGHT, RIGHT_SEMI -> matchCount;
             case LEFT, FULL -> Math.max(1, matchCount);
             case RIGHT_ANTI -> 0;
             case SEMI -> Math.min(1, matchCount);

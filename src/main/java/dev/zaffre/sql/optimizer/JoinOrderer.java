@@ -67,7 +67,7 @@ final class JoinOrderer {
         return switch (join.kind()) {
             case INNER, SEMI, ANTI, MARK -> true;
             case LEFT -> !shouldSwap(join);
-            case RIGHT, FULL, RIGHT_ANTI, NULL_AWARE_MARK -> false;
+            case RIGHT, FULL, RIGHT_ANTI, RIGHT_SEMI, NULL_AWARE_MARK -> false;
         };
     }
 

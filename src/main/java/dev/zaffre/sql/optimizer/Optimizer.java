@@ -12,9 +12,13 @@ public final class Optimizer {
     public static Relation optimize(Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
         Relation filtered = new PredicatePushdown(columns, estimator).push(root, List.of());
         Relation ordered = new JoinOrderer(columns, estimator, uniqueKeys).order(filtered);
-        Relation aggregated = new EagerAggregation(columns, estimator).rewrite(ordered);
+        Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
+        Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
         Relation narrowed = new LateMaterialization(columns, estimator, uniqueKeys).rewrite(aggregated);
         Relation reduced = new SemiJoinReduction(columns, estimator).rewrite(narrowed);
-        return new ReversedAntiJoins(estimator).rewrite(reduced);
+        Relation separated = new SeparateDistincts(estimator).rewrite(reduced);
+        Relation bounded = new ClusteredScans(columns, estimator).rewrite(separated);
+        Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
+        return new ReversedExistenceJoins(estimator).rewrite(grouped);
     }
 }

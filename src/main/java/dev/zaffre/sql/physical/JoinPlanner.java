@@ -55,8 +55,8 @@ final class JoinPlanner {
             return planLookup((Scan) join.right(), lookupKey);
         }
         BuildSide build = BuildSide.create(fragmenter, join, rightOutputs);
-        if (join.kind() == JoinKind.RIGHT_ANTI) {
-            return planUnmatchedRows(columns -> fragmenter.plan(join.left(), columns), build);
+        if (join.kind() == JoinKind.RIGHT_ANTI || join.kind() == JoinKind.RIGHT_SEMI) {
+            return planImageRows(columns -> fragmenter.plan(join.left(), columns), build);
         }
         if (join.kind().preservesRight()) {
             return planRightPreserving(build);
@@ -97,16 +97,16 @@ final class JoinPlanner {
                 left, join.kind() == JoinKind.FULL ? JoinType.LEFT : JoinType.INNER, build, leftOutputs, rightOutputs);
         Map<ColumnReference, Expression> nulls = new HashMap<>();
         leftOutputs.forEach(column -> nulls.put(column, new Literal(column.type(), null)));
-        RowStream unmatched = planUnmatchedRows(left, build).project(List.of(), matches.layout(), nulls);
+        RowStream unmatched = planImageRows(left, build).project(List.of(), matches.layout(), nulls);
         return RowStream.unite(List.of(matches, unmatched), matches.layout());
     }
 
-    private RowStream planUnmatchedRows(Function<List<ColumnReference>, RowStream> left, BuildSide build) {
+    private RowStream planImageRows(Function<List<ColumnReference>, RowStream> left, BuildSide build) {
         RowStream bitmaps = probe(left, JoinType.MATCHED_ROWS, build, List.of(), List.of());
         RowStream gathered = bitmaps.hasOneTask()
                 ? bitmaps
                 : fragmenter.builder.gather(bitmaps, null, fragmenter.estimator.estimateRowCount(join.right()));
-        return readUnmatchedRows(gathered, build, rightOutputs);
+        return readImageRows(gathered, build, rightOutputs);
     }
 
     /** Evaluates the left side once, into an image, and returns a source of its rows: those that no bitmap has. */
@@ -117,20 +117,22 @@ final class JoinPlanner {
                 new Join(JoinKind.INNER, left, left, List.of()),
                 fragmenter.listColumns(concatenate(leftOutputs, join.conditions())));
         PlanNode noBitmaps = new PlanNode.Values(List.of(Type.BIGINT, Type.BIGINT), List.of());
-        return columns -> readUnmatchedRows(
+        return columns -> readImageRows(
                 RowStream.start(noBitmaps, Placement.SINGLE, fragmenter.estimator.estimateRowCount(left), List.of()),
                 stored,
                 columns);
     }
 
-    private static RowStream readUnmatchedRows(RowStream bitmaps, BuildSide build, List<ColumnReference> outputs) {
+    private RowStream readImageRows(RowStream bitmaps, BuildSide build, List<ColumnReference> outputs) {
+        boolean readsMatches = join.kind() == JoinKind.RIGHT_SEMI;
         return bitmaps.moveToWorkers()
                 .append(
-                        node -> new PlanNode.UnmatchedRows(
+                        node -> new PlanNode.ImageRows(
                                 node,
+                                readsMatches,
                                 build.imageId(),
                                 RowStream.listTypes(build.layout()),
-                                build.filter(),
+                                readsMatches ? null : build.filter(),
                                 RowStream.findPositions(outputs, build.layout())),
                         outputs);
     }

@@ -8,25 +8,30 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
-import dev.zaffre.plan.PlanNode.UnmatchedRows;
+import dev.zaffre.plan.PlanNode.ImageRows;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs {@link UnmatchedRows}. */
-final class UnmatchedRowsOperator implements Operator {
+/** Runs {@link ImageRows}. */
+final class ImageRowsOperator implements Operator {
     private final Image image;
     private final List<Integer> outputs;
     private final List<ScratchVector> scratchVectors = new ArrayList<>();
     private final PairFilter filter;
     private final Buffer matchedRows;
     private final int[] rows;
+
+    /** The bit of the rows to skip. */
+    private final int skippedBit;
+
     private boolean inputFinished;
     private int nextRow;
 
-    UnmatchedRowsOperator(UnmatchedRows node, Image image, OperatorContext context) {
+    ImageRowsOperator(ImageRows node, Image image, OperatorContext context) {
         this.image = image;
         outputs = node.buildOutputs();
+        skippedBit = node.matched() ? 0 : 1;
         node.getOutputTypes().forEach(type -> scratchVectors.add(new ScratchVector(type, context.getMemory())));
         filter = new PairFilter(node.buildFilter(), List.of(), node.imageTypes(), image, context.getMemory());
         matchedRows =
@@ -56,7 +61,7 @@ final class UnmatchedRowsOperator implements Operator {
 
     @Override
     public @Nullable Batch getOutput() {
-        int count = inputFinished ? filter.retainImageRows(rows, findNextUnmatchedRows()) : 0;
+        int count = inputFinished ? filter.retainImageRows(rows, findNextRows()) : 0;
         if (count == 0) {
             return null;
         }
@@ -72,12 +77,12 @@ final class UnmatchedRowsOperator implements Operator {
         return inputFinished && nextRow == image.index().getRowCount();
     }
 
-    private int findNextUnmatchedRows() {
+    private int findNextRows() {
         int endRow = nextRow + Math.min(rows.length, image.index().getRowCount() - nextRow);
         int count = 0;
         for (int row = nextRow; row < endRow; row++) {
             rows[count] = row;
-            count += Bitmaps.getBit(matchedRows, row) ^ 1;
+            count += Bitmaps.getBit(matchedRows, row) ^ skippedBit;
         }
         nextRow = endRow;
         return count;

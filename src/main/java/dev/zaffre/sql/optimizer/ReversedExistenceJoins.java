@@ -11,19 +11,22 @@ import dev.zaffre.sql.logical.Relations;
 import java.util.List;
 
 /**
- * Finds the rows of a dimension that no row of a much larger input references by marking them in the dimension's shared
+ * Finds the rows of a dimension that a large input references, or does not, by marking them in the dimension's shared
  * image, instead of grouping that input into a private image of its keys.
  */
-record ReversedAntiJoins(Estimator estimator) {
+record ReversedExistenceJoins(Estimator estimator) {
     /** One task reads the unmarked rows, so they must be a small part of the work. */
-    private static final double MIN_SIZE_RATIO = 8;
+    private static final double MIN_ANTI_SIZE_RATIO = 8;
+
+    /** The marked rows are at most the keys that one task would otherwise index. */
+    private static final double MIN_SEMI_SIZE_RATIO = 0.25;
     /** That task also receives a bitmap from every other task; with more workers, these are larger than the keys. */
     private static final int MAX_WORKER_COUNT = 16;
 
     Relation rewrite(Relation relation) {
         Relation rewritten = Relations.mapInputs(relation, this::rewrite);
         return rewritten instanceof Join join
-                        && join.kind() == JoinKind.ANTI
+                        && (join.kind() == JoinKind.ANTI || join.kind() == JoinKind.SEMI)
                         && join.right() instanceof Aggregate keys
                         && keys.aggregations().isEmpty()
                 ? reverse(join, keys.input())
@@ -36,9 +39,9 @@ record ReversedAntiJoins(Estimator estimator) {
         while (probe instanceof Join earlier && !earlier.kind().preservesRight()) {
             probe = earlier.left();
         }
+        JoinKind kind = join.kind() == JoinKind.SEMI ? JoinKind.RIGHT_SEMI : JoinKind.RIGHT_ANTI;
         return probe instanceof Scan dimension && shouldReverse(join, dimension, references)
-                ? Relations.replaceProbeScan(
-                        join.left(), new Join(JoinKind.RIGHT_ANTI, references, dimension, join.conditions()))
+                ? Relations.replaceProbeScan(join.left(), new Join(kind, references, dimension, join.conditions()))
                 : join;
     }
 
@@ -52,7 +55,9 @@ record ReversedAntiJoins(Estimator estimator) {
                 && dimension.columns().containsKey(key)
                 && 2 * estimator.estimateDistinctCount(key) >= rowCount
                 && estimator.isShareable(dimension.table())
-                && estimator.estimateRowCount(references) >= MIN_SIZE_RATIO * rowCount
+                && estimator.estimateRowCount(references)
+                        >= (join.kind() == JoinKind.SEMI ? MIN_SEMI_SIZE_RATIO : MIN_ANTI_SIZE_RATIO) * rowCount
+                && Estimator.countLargestTable(references) > rowCount
                 && estimator.getWorkerCount() <= MAX_WORKER_COUNT;
     }
 }

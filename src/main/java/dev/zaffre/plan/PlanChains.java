@@ -1,0 +1,53 @@
+package dev.zaffre.plan;
+
+/** Rewrites chains of steps. */
+public final class PlanChains {
+    private PlanChains() {}
+
+    /** Returns the chain that ends with {@code step}, starting from {@code source}, which has the types of its own source. */
+    public static PlanNode replaceSource(PlanNode step, PlanNode source) {
+        PlanNode previous = step.input();
+        PlanNode input = previous == null ? source : replaceSource(previous, source);
+        return switch (step) {
+            case PlanNode.Scan _, PlanNode.Values _, PlanNode.RemoteSource _ -> source;
+            case PlanNode.Project project -> new PlanNode.Project(input, project.filter(), project.projections());
+            case PlanNode.Expand expand -> new PlanNode.Expand(input, expand.projectionLists());
+            case PlanNode.BroadcastJoin join ->
+                new PlanNode.BroadcastJoin(
+                        input,
+                        join.joinType(),
+                        join.imageId(),
+                        join.imageTypes(),
+                        join.probeKeys(),
+                        join.buildFilter(),
+                        join.residual(),
+                        join.probeOutputs(),
+                        join.buildOutputs());
+            case PlanNode.ImageRows rows ->
+                new PlanNode.ImageRows(
+                        input,
+                        rows.matched(),
+                        rows.imageId(),
+                        rows.imageTypes(),
+                        rows.buildFilter(),
+                        rows.buildOutputs());
+            case PlanNode.CompressStrings compression -> new PlanNode.CompressStrings(input, compression.keys());
+            case PlanNode.BuildImage build -> new PlanNode.BuildImage(input, build.request());
+            case PlanNode.LookupJoin join ->
+                new PlanNode.LookupJoin(
+                        input,
+                        join.joinType(),
+                        join.tableName(),
+                        join.probeKey(),
+                        join.lookupColumns(),
+                        join.residual(),
+                        join.probeOutputs(),
+                        join.lookupOutputs());
+            case PlanNode.Aggregate aggregate ->
+                new PlanNode.Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
+            case PlanNode.Sort sort -> new PlanNode.Sort(input, sort.order(), sort.limit());
+            case PlanNode.Limit limit -> new PlanNode.Limit(input, limit.offset(), limit.limit());
+            case PlanNode.Sample sample -> new PlanNode.Sample(input, sample.stride(), sample.outputs());
+        };
+    }
+}
