@@ -5,7 +5,6 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +31,9 @@ final class CachedSection {
     MemoryContext leaseMemory;
 
     int referenceCount;
+
+    /** Whether a query on this worker has acquired the section. */
+    boolean wasUsed;
     /** Until this time, the section is kept without references and regardless of limits. */
     long retainedUntilNanos = System.nanoTime();
 
@@ -54,14 +56,14 @@ final class CachedSection {
     }
 
     /** Returns the file, which is created empty on first use. */
-    SectionFile openFile(Path directory) throws IOException {
+    SectionFile openFile(SectionStorage storage) throws IOException {
         synchronized (fileLock) {
             if (isClosed) {
                 throw new ZaffreException(ErrorCode.CANCELLED, "The " + id + " has been deleted");
             }
             SectionFile currentFile = file;
             if (currentFile == null) {
-                currentFile = SectionFile.createEmpty(directory, id.size());
+                currentFile = storage.createEmptySection(id);
                 file = currentFile;
             }
             return currentFile;
