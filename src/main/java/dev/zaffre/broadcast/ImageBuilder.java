@@ -163,8 +163,8 @@ final class ImageBuilder {
             throws InterruptedException, ExecutionException {
         List<Future<SectionFile>> results = executor.invokeAll(names.stream()
                 .map(name -> createWriter(request, name, table))
-                .<Callable<SectionFile>>map(writer ->
-                        () -> cache.getStorage().writeSection(request.shared(), writer.getMaxSize(), writer::write))
+                .<Callable<SectionFile>>map(
+                        writer -> () -> SectionFile.write(directory, writer.getMaxSize(), writer::write))
                 .toList());
         List<SectionFile> files = results.stream()
                 .filter(result -> result.state() == Future.State.SUCCESS)

@@ -5,6 +5,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +32,6 @@ final class CachedSection {
     MemoryContext leaseMemory;
 
     int referenceCount;
-
-    /** Whether a query on this worker has acquired the section. */
-    boolean wasUsed;
     /** Until this time, the section is kept without references and regardless of limits. */
     long retainedUntilNanos = System.nanoTime();
 
@@ -56,14 +54,14 @@ final class CachedSection {
     }
 
     /** Returns the file, which is created empty on first use. */
-    SectionFile openFile(SectionStorage storage) throws IOException {
+    SectionFile openFile(Path directory) throws IOException {
         synchronized (fileLock) {
             if (isClosed) {
                 throw new ZaffreException(ErrorCode.CANCELLED, "The " + id + " has been deleted");
             }
             SectionFile currentFile = file;
             if (currentFile == null) {
-                currentFile = storage.createEmptySection(id);
+                currentFile = SectionFile.createEmpty(directory, id.size());
                 file = currentFile;
             }
             return currentFile;

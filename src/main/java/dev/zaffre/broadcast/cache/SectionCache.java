@@ -63,7 +63,6 @@ public final class SectionCache implements AutoCloseable {
     }
 
     private final Limits limits;
-    private final SectionStorage storage;
     private final SectionLoader loader;
     private final PayloadCache payloads;
     private final MemoryPool sharedPool = new MemoryPool("worker.cache_limit", Long.MAX_VALUE);
@@ -75,14 +74,10 @@ public final class SectionCache implements AutoCloseable {
     @GuardedBy("this")
     private boolean isClosed;
 
-    @GuardedBy("this")
-    private long lastPoolUseNanos = System.nanoTime();
-
     public SectionCache(Path directory, Limits limits, SectionDownloader downloader) {
         this.limits = limits;
         payloads = new PayloadCache(Math.min(MAX_CACHED_PAYLOAD_BYTES, limits.memoryBytes() / 4));
-        storage = new SectionStorage(directory, new MemoryPool("worker.cache_limit", limits.memoryBytes() / 2));
-        loader = new SectionLoader(storage, downloader, payloads);
+        loader = new SectionLoader(directory, downloader, payloads);
     }
 
     /**
@@ -96,7 +91,6 @@ public final class SectionCache implements AutoCloseable {
             BiFunction<Buffer, MemoryContext, Object> opener) {
         CachedSection section = findOrAddSection(id);
         section.referenceCount++;
-        section.wasUsed = true;
         if (section.view == null) {
             View view = new View(new CompletableFuture<>(), (id.shared() ? sharedPool : queryPool).createContext());
             if (!id.shared() && section.leaseMemory == null) {
@@ -136,13 +130,9 @@ public final class SectionCache implements AutoCloseable {
         return ids;
     }
 
-    public SectionStorage getStorage() {
-        return storage;
-    }
-
-    /** Returns the memory of the views of shared sections, and of the query-scoped sections that are not files. */
+    /** Returns the memory that the views of shared sections have allocated. */
     public long getAllocatedBytes() {
-        return sharedPool.getUsedBytes() + storage.pool().getUsedBytes();
+        return sharedPool.getUsedBytes();
     }
 
     /** Returns the size of the files of the loaded shared sections. */
@@ -161,14 +151,10 @@ public final class SectionCache implements AutoCloseable {
     /** Applies the limits and ends expired leases. Call it a few times a second. */
     public synchronized void evictIdleSections() {
         long nowNanos = System.nanoTime();
-        long loadedBytes = getMappedBytes() + sharedPool.getUsedBytes();
+        long loadedBytes = getMappedBytes() + getAllocatedBytes();
         long diskBytes = getDiskBytes();
         for (CachedSection section : List.copyOf(sections.values())) {
-            boolean isOnlyRelayed = !section.id.shared()
-                    && section.referenceCount == 0
-                    && section.leaseMemory == null
-                    && section.wasUsed;
-            if (!section.isIdle(nowNanos) && !(isOnlyRelayed && storage.isMemoryShort())) {
+            if (!section.isIdle(nowNanos)) {
                 continue;
             }
             long sectionBytes = section.getLoadedBytes();
@@ -181,11 +167,6 @@ public final class SectionCache implements AutoCloseable {
             }
         }
         sharedPool.trim();
-        if (storage.pool().getUsedBytes() > 0) {
-            lastPoolUseNanos = nowNanos;
-        } else if (nowNanos - lastPoolUseNanos > RELAY_RETENTION.toNanos()) {
-            storage.pool().trim();
-        }
         payloads.evictPayloads();
     }
 
@@ -195,7 +176,6 @@ public final class SectionCache implements AutoCloseable {
         isClosed = true;
         List.copyOf(sections.values()).forEach(this::remove);
         payloads.close();
-        storage.pool().trim();
     }
 
     PayloadCache getPayloads() {
@@ -273,7 +253,6 @@ public final class SectionCache implements AutoCloseable {
                 (_, _) -> {
                     closeView(section);
                     section.closeFile();
-                    trimIfClosed();
                 },
                 Thread::startVirtualThread);
     }
@@ -287,12 +266,6 @@ public final class SectionCache implements AutoCloseable {
         closeView(section);
         file.unloadPages();
         return true;
-    }
-
-    private synchronized void trimIfClosed() {
-        if (isClosed) {
-            storage.pool().trim();
-        }
     }
 
     /** Frees the query memory of a query-scoped section. */

@@ -10,8 +10,6 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
-import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -30,8 +28,7 @@ import java.util.function.ToLongFunction;
 /**
  * The file of one section, mapped for as long as it exists. One thread fills each stripe in order, and others may
  * read the chunks that it already has. The file is unlinked as soon as it is open, so no other process can change or truncate it
- * under a running join, and its disk space is freed when it is closed or the process ends. {@link SectionStorage} may put memory in
- * the place of the file.
+ * under a running join, and its disk space is freed when it is closed or the process ends.
  */
 public final class SectionFile implements AutoCloseable {
     private final Path directory;
@@ -64,14 +61,6 @@ public final class SectionFile implements AutoCloseable {
         checksums = new long[Chunks.getCount(size)];
     }
 
-    /** Creates {@code size} uninitialized bytes in {@code pool}. */
-    SectionFile(Path directory, MemoryPool pool, long size) {
-        this.directory = directory;
-        MemoryContext memory = pool.createContext();
-        content = memory.allocate(size).asSegment().reinterpret(arena, _ -> memory.close());
-        checksums = new long[Chunks.getCount(size)];
-    }
-
     /** Creates a sparse file of {@code size} zero bytes. */
     static SectionFile createEmpty(Path directory, long size) throws IOException {
         try (FileChannel channel = openUnlinked(directory)) {
@@ -85,37 +74,20 @@ public final class SectionFile implements AutoCloseable {
     public static SectionFile write(Path directory, long maxSize, ToLongFunction<Buffer> writer) throws IOException {
         try (FileChannel channel = openUnlinked(directory)) {
             SectionFile file = new SectionFile(directory, channel, maxSize);
-            long size = file.writeContent(writer);
             try {
+                long size = writer.applyAsLong(file.getBuffer());
+                file.content = file.content.asSlice(0, size);
                 channel.truncate(size);
+                file.checksums = Chunks.computeChecksums(file.content);
+                file.publishChunks(0, file.checksums.length);
                 return file;
-            } catch (IOException e) {
+            } catch (IOException | RuntimeException e) {
                 file.close();
                 throw e;
+            } catch (InternalError e) {
+                file.close();
+                throw file.createWriteException(e);
             }
-        }
-    }
-
-    static SectionFile writeInMemory(Path directory, MemoryPool pool, long maxSize, ToLongFunction<Buffer> writer) {
-        SectionFile file = new SectionFile(directory, pool, maxSize);
-        file.getBuffer().fill((byte) 0);
-        file.writeContent(writer);
-        return file;
-    }
-
-    /** Completes the section and returns its size, or closes it and throws. */
-    private long writeContent(ToLongFunction<Buffer> writer) {
-        try {
-            content = content.asSlice(0, writer.applyAsLong(getBuffer()));
-            checksums = Chunks.computeChecksums(content);
-            publishChunks(0, checksums.length);
-            return content.byteSize();
-        } catch (RuntimeException e) {
-            close();
-            throw e;
-        } catch (InternalError e) {
-            close();
-            throw createWriteException(e);
         }
     }
 

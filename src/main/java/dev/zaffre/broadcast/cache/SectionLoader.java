@@ -4,6 +4,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -17,12 +18,12 @@ import org.slf4j.LoggerFactory;
 final class SectionLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(SectionLoader.class);
 
-    private final SectionStorage storage;
+    private final Path directory;
     private final SectionDownloader downloader;
     private final PayloadCache payloads;
 
-    SectionLoader(SectionStorage storage, SectionDownloader downloader, PayloadCache payloads) {
-        this.storage = storage;
+    SectionLoader(Path directory, SectionDownloader downloader, PayloadCache payloads) {
+        this.directory = directory;
         this.downloader = downloader;
         this.payloads = payloads;
     }
@@ -34,7 +35,7 @@ final class SectionLoader {
             LOGGER.warn("The cache file of the {} is damaged; fetching it again", section.id);
             section.discardFile();
         }
-        SectionFile file = section.openFile(storage);
+        SectionFile file = section.openFile(directory);
         Futures.whenAllEnd(IntStream.range(0, Chunks.STRIPE_COUNT)
                         .mapToObj(stripeIndex -> fillStripe(section, origin, file, stripeIndex))
                         .toList())
@@ -49,7 +50,7 @@ final class SectionLoader {
     /** Returns the file once it has a chunk, or has been closed. */
     SectionFile fetchChunk(CachedSection section, SectionOrigin origin, int chunkIndex) {
         try {
-            SectionFile file = section.openFile(storage);
+            SectionFile file = section.openFile(directory);
             int stripeIndex = chunkIndex % Chunks.STRIPE_COUNT;
             section.relayedStripes.add(stripeIndex);
             CompletableFuture<?> download = fillStripe(section, origin, file, stripeIndex);
