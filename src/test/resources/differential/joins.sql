@@ -35,3 +35,11 @@ SELECT p.label, f.k, count(*), sum(f.price) FROM profiles p, facts f WHERE f.k =
 
 -- error: UNSUPPORTED
 SELECT count(*) FROM profiles;
+-- Joins that are partitioned if planner.partitioned_join_rows is 0.
+SELECT a.k, b.n, count(*), max(a.label), min(b.label), sum(b.total) FROM orders a
+FULL JOIN (SELECT n, label, sum(price) AS total FROM facts GROUP BY 1, 2) b ON b.n = a.k AND a.price < b.total GROUP BY 1, 2;
+SELECT a.label, count(*), count(b.k), sum(b.weight) FROM orders a
+LEFT JOIN (SELECT DISTINCT label, k, n, weight FROM facts) b ON b.label IS NOT DISTINCT FROM a.label AND b.k = a.k AND b.n = a.k GROUP BY 1;
+SELECT a.x_double, count(*) FROM orders a JOIN (SELECT DISTINCT x_double, rate FROM orders) b ON b.x_double = a.x_double GROUP BY 1;
+SELECT id, EXISTS (SELECT 1 FROM facts f WHERE f.n = o.k AND f.sold_on > o.sold_on) FROM orders o
+WHERE NOT EXISTS (SELECT 1 FROM facts f WHERE f.note = o.note AND f.k = o.k) ORDER BY id LIMIT 200;

@@ -8,3 +8,6 @@ SELECT k, count(DISTINCT note || id), count(DISTINCT id), sum(price) FROM bulk G
 SELECT count(*) FROM (SELECT note, n, price FROM bulk UNION SELECT note, n, price FROM facts) AS merged;
 SELECT b.id, p.label, sum(b.price) AS total FROM bulk b JOIN profiles p ON p.id = b.k
 GROUP BY b.id, p.label ORDER BY total DESC, b.id LIMIT 5000;
+-- A partitioned join.
+SELECT a.flag, count(*), count(b.id), sum(b.total), max(a.note) FROM bulk a
+FULL JOIN (SELECT id + 1000 AS id, sum(k) AS total FROM bulk GROUP BY 1) b ON b.id = a.id GROUP BY 1;

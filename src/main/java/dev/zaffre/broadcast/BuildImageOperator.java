@@ -24,8 +24,6 @@ final class BuildImageOperator implements Operator {
     /** A subquery's image up to this size travels inside its descriptor. */
     private static final long MAX_INLINE_SIZE = 48 << 10;
 
-    private static final int INDEX_BYTES_PER_ROW = 13;
-
     private enum State {
         /** Waiting for another build of the same sections. Next: STAGING, or BUILDING if that built them all. */
         CLAIMING,
@@ -87,7 +85,7 @@ final class BuildImageOperator implements Operator {
 
     @Override
     public void finishInput() {
-        if (!request.shared() && estimateSize() <= MAX_INLINE_SIZE) {
+        if (!request.shared() && table.estimateImageSize() <= MAX_INLINE_SIZE) {
             sealTable();
             startBuilding(CompletableFuture.completedFuture(builder.buildInline(request, table, context.getMemory())));
         } else {
@@ -172,12 +170,8 @@ final class BuildImageOperator implements Operator {
         }
     }
 
-    private long estimateSize() {
-        return table.getRawSize() + (long) INDEX_BYTES_PER_ROW * table.getRowCount();
-    }
-
     private void checkSize(String settingName, long limit) {
-        if (estimateSize() > limit) {
+        if (table.estimateImageSize() > limit) {
             throw createTooLargeException(settingName + " (" + Units.formatSize(limit) + ")");
         }
     }

@@ -114,9 +114,7 @@ final class ImageBuilder {
         List<String> names = request.listSectionNames();
         List<Content> contents = new ArrayList<>();
         for (String name : names) {
-            SectionWriter writer = createWriter(request, name, table);
-            Buffer target = memory.allocateZeroed(writer.getMaxSize());
-            Buffer bytes = target.slice(0, writer.write(target));
+            Buffer bytes = createWriter(request, name, table).writeToMemory(memory);
             contents.add(new Content(bytes, Chunks.hashContent(bytes.asSegment())));
         }
         IndexSummary index = summarizeIndex(contents.getLast());

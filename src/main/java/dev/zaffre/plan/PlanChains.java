@@ -31,6 +31,9 @@ public final class PlanChains {
                         rows.imageTypes(),
                         rows.buildFilter(),
                         rows.buildOutputs());
+            case PlanNode.PartitionedJoin join ->
+                new PlanNode.PartitionedJoin(
+                        input, join.probeColumns(), join.buildColumns(), join.join(), join.preservesBuild());
             case PlanNode.CompressStrings compression -> new PlanNode.CompressStrings(input, compression.keys());
             case PlanNode.BuildImage build -> new PlanNode.BuildImage(input, build.request());
             case PlanNode.LookupJoin join ->

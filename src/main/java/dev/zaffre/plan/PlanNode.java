@@ -127,6 +127,26 @@ public sealed interface PlanNode {
     }
 
     /**
+     * Joins the rows of one hash partition in an image of the task's own. The last input column is TRUE for a build row, which
+     * consists of {@code buildColumns}, and FALSE for a probe row, which consists of {@code probeColumns}.
+     *
+     * @param join over the probe rows; its image id is unused, and the image's keys are its leading columns
+     * @param preservesBuild whether the build rows without a match are emitted too, with NULL for the probe outputs
+     */
+    record PartitionedJoin(
+            PlanNode input,
+            List<Integer> probeColumns,
+            List<Integer> buildColumns,
+            BroadcastJoin join,
+            boolean preservesBuild)
+            implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return join.getOutputTypes();
+        }
+    }
+
+    /**
      * Compresses the long strings of a scan for the {@link BuildImage} of a table, except in the columns {@code keys}. A
      * header row precedes each split: each of its strings holds the symbols of its column, or is empty if the column is not
      * compressed in that split.

@@ -69,12 +69,15 @@ public final class PlanPrinter {
                 "Project " + formatAll(project.projections()) + formatOption("filter", project.filter());
             case PlanNode.Expand expand -> "Expand " + format(expand.projectionLists(), PlanPrinter::formatAll);
             case PlanNode.BroadcastJoin join ->
-                "BroadcastJoin " + join.joinType() + " image=" + join.imageId() + " keys=" + join.probeKeys()
-                        + formatOption("build_filter", join.buildFilter()) + formatOption("residual", join.residual())
-                        + " outputs=" + join.probeOutputs() + join.buildOutputs();
+                "BroadcastJoin " + join.joinType() + " image=" + join.imageId() + formatJoinOptions(join);
             case PlanNode.ImageRows rows ->
                 (rows.matched() ? "MatchedRows" : "UnmatchedRows") + " image=" + rows.imageId()
                         + formatOption("build_filter", rows.buildFilter()) + " outputs=" + rows.buildOutputs();
+            case PlanNode.PartitionedJoin partitioned ->
+                "PartitionedJoin " + partitioned.join().joinType()
+                        + (partitioned.preservesBuild() ? " with unmatched build rows" : "") + " probe="
+                        + partitioned.probeColumns() + " build=" + partitioned.buildColumns()
+                        + formatJoinOptions(partitioned.join());
             case PlanNode.CompressStrings _ -> "CompressStrings";
             case PlanNode.BuildImage _ -> "BuildImage";
             case PlanNode.LookupJoin join ->
@@ -107,6 +110,12 @@ public final class PlanPrinter {
                         + (key.nullsFirst() == key.descending()
                                 ? ""
                                 : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"));
+    }
+
+    private static String formatJoinOptions(PlanNode.BroadcastJoin join) {
+        return " keys=" + join.probeKeys()
+                + formatOption("build_filter", join.buildFilter()) + formatOption("residual", join.residual())
+                + " outputs=" + join.probeOutputs() + join.buildOutputs();
     }
 
     private static String formatOption(String name, @Nullable Expression expression) {

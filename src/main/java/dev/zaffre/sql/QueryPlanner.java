@@ -19,7 +19,6 @@ import dev.zaffre.sql.parser.Parameters;
 import dev.zaffre.sql.parser.QueryParser;
 import dev.zaffre.sql.parser.Token;
 import dev.zaffre.sql.physical.Fragmenter;
-import dev.zaffre.sql.physical.SortStrategy;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -35,14 +34,15 @@ public final class QueryPlanner {
     private record Generation(List<TableSchema> tables, QueryParser parser, PlanCache cache) {}
 
     private final Catalog catalog;
-    private final SortStrategy sortStrategy;
+    private final Fragmenter.Options fragmenterOptions;
     private final int sharedImageRowLimit;
     private final int cacheSize;
     private volatile @Nullable Generation latestGeneration;
 
     public QueryPlanner(Catalog catalog, Configuration configuration) {
         this.catalog = catalog;
-        this.sortStrategy = configuration.get(SqlSettings.SORT_STRATEGY);
+        this.fragmenterOptions = new Fragmenter.Options(
+                configuration.get(SqlSettings.SORT_STRATEGY), configuration.get(SqlSettings.PARTITIONED_JOIN_ROWS));
         this.sharedImageRowLimit = configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT);
         this.cacheSize = configuration.get(SqlSettings.CACHE_SIZE);
     }
@@ -120,7 +120,7 @@ public final class QueryPlanner {
         Estimator estimator = new Estimator(recorded, columns, sharedImageRowLimit);
         LogicalQuery query = RelationBinder.bind(generation.parser().parse(tokens, parameters), columns, uniqueKeys);
         Relation optimized = Optimizer.optimize(query.root(), columns, estimator, uniqueKeys);
-        QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, sortStrategy)
+        QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());
         if (cacheKey != null && !query.readsClock()) {
             generation.cache().put(cacheKey, plan, recorded);

@@ -16,9 +16,16 @@ public final class SqlSettings {
             0,
             Integer.MAX_VALUE,
             _ -> 32_000_000);
+    public static final Setting<Integer> PARTITIONED_JOIN_ROWS = Setting.ofInteger(
+            "planner.partitioned_join_rows",
+            "Estimated rows of a subquery from which its join with an input of similar size may be hash-partitioned instead of broadcast.",
+            0,
+            Integer.MAX_VALUE,
+            _ -> 200_000);
     public static final Setting<Integer> CACHE_SIZE = Setting.ofInteger(
             "planner.cache_size", "Plans that a coordinator keeps by their SQL text.", 0, 1_000_000, _ -> 4_096);
-    public static final List<Setting<?>> ALL = List.of(SORT_STRATEGY, SHARED_IMAGE_ROW_LIMIT, CACHE_SIZE);
+    public static final List<Setting<?>> ALL =
+            List.of(SORT_STRATEGY, SHARED_IMAGE_ROW_LIMIT, PARTITIONED_JOIN_ROWS, CACHE_SIZE);
 
     private SqlSettings() {}
 }

@@ -2,6 +2,7 @@ package dev.zaffre.worker;
 
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageStore;
+import dev.zaffre.broadcast.partition.PartitionedJoinOperator;
 import dev.zaffre.dispatch.NodeBindings;
 import dev.zaffre.dispatch.ScanStep;
 import dev.zaffre.dispatch.layout.TaskGroup;
@@ -43,6 +44,7 @@ record WorkerBindings(
                 services.images().createJoinFactory(join, getImage(join.imageId()), fragment);
             case PlanNode.ImageRows rows ->
                 services.images().createImageRowsFactory(rows, getImage(rows.imageId()), fragment);
+            case PlanNode.PartitionedJoin join -> context -> new PartitionedJoinOperator(join, context);
             case PlanNode.CompressStrings compression -> ImageStore.createCompressionFactory(compression);
             case PlanNode.BuildImage build -> services.images().createBuildFactory(build);
             case PlanNode.LookupJoin join -> services.lookups().createJoinFactory(join, lookupVersions, fragment);

@@ -204,6 +204,16 @@ class PlanShapeTest {
     }
 
     @Test
+    void largeJoinIsPartitionedOnlyIfItsRowsAreReduced() {
+        String join =
+                " FROM sales s JOIN sales t USING (customer_id) WHERE t.sale_date = '2026-01-01' AND s.sale_date = '2026-01-02'";
+
+        assertThat(describeShape("SELECT customer_id, count(*)" + join + " GROUP BY 1"))
+                .anyMatch(fragment -> fragment.startsWith("PARTITIONED: RemoteSource, PartitionedJoin"));
+        assertThat(plan("SELECT t.amount" + join).images()).hasSize(1);
+    }
+
+    @Test
     void groupingSetsCopyGroupsInsteadOfRows() {
         assertThat(describeShape("SELECT channel, quantity, sum(amount) FROM sales GROUP BY ROLLUP (channel, quantity)")
                         .getFirst())

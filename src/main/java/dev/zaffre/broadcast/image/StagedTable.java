@@ -6,6 +6,8 @@ import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * several threads may replay it at once.
  */
 public final class StagedTable implements AutoCloseable {
+    private static final int INDEX_BYTES_PER_ROW = 13;
+
     /** One appended batch, with the offset of its frame in each column's file. */
     private record Block(int sourceId, int rowCount, List<Long> offsets) {}
 
@@ -74,9 +79,9 @@ public final class StagedTable implements AutoCloseable {
         return rowCount;
     }
 
-    /** Returns the bytes of the values as they were appended, where a string takes 4 more than its length. */
-    public long getRawSize() {
-        return columns.stream().mapToLong(column -> column.rawSize).sum();
+    /** Returns the bytes of an index and of the values as they were appended, where a string takes 4 more than its length. */
+    public long estimateImageSize() {
+        return columns.stream().mapToLong(column -> column.rawSize).sum() + (long) INDEX_BYTES_PER_ROW * rowCount;
     }
 
     public List<ColumnBounds> listBounds() {
@@ -158,6 +163,25 @@ public final class StagedTable implements AutoCloseable {
         }
     }
 
+    /** Returns a source of all rows, for use after {@link #seal}. */
+    public SourceOperator createSource(OperatorContext context) {
+        List<Integer> columnIndexes = IntStream.range(0, columns.size()).boxed().toList();
+        List<BatchDecoder> decoders = createDecoders(
+                columnIndexes, context.getMemory(), context.getFragment().memory());
+        Iterator<Block> remainingBlocks = blocks.iterator();
+        return new SourceOperator() {
+            @Override
+            public Batch getOutput() {
+                return readBlock(remainingBlocks.next(), columnIndexes, decoders);
+            }
+
+            @Override
+            public boolean isFinished() {
+                return !remainingBlocks.hasNext();
+            }
+        };
+    }
+
     @Override
     public void close() throws IOException {
         for (StagedColumn column : columns) {
@@ -207,22 +231,31 @@ public final class StagedTable implements AutoCloseable {
      */
     boolean visitBatches(List<Integer> columnIndexes, BatchVisitor visitor) {
         try (MemoryContext scratchMemory = createScratchMemory()) {
-            List<BatchDecoder> decoders = columnIndexes.stream()
-                    .map(columnIndex -> new BatchDecoder(List.of(getType(columnIndex)), scratchMemory))
-                    .toList();
+            List<BatchDecoder> decoders = createDecoders(columnIndexes, scratchMemory, null);
             int firstRow = 0;
             for (Block block : blocks) {
-                List<Vector> vectors = new ArrayList<>();
-                for (int columnIndex : columnIndexes) {
-                    vectors.add(readColumn(block, columnIndex, decoders.get(vectors.size())));
-                }
-                if (!visitor.visitBatch(new Batch(block.rowCount(), vectors, block.sourceId()), firstRow)) {
+                if (!visitor.visitBatch(readBlock(block, columnIndexes, decoders), firstRow)) {
                     return false;
                 }
                 firstRow += block.rowCount();
             }
             return true;
         }
+    }
+
+    private List<BatchDecoder> createDecoders(
+            List<Integer> columnIndexes, MemoryContext decoderMemory, @Nullable MemoryContext dictionaryMemory) {
+        return columnIndexes.stream()
+                .map(columnIndex -> new BatchDecoder(List.of(getType(columnIndex)), decoderMemory, dictionaryMemory))
+                .toList();
+    }
+
+    private Batch readBlock(Block block, List<Integer> columnIndexes, List<BatchDecoder> decoders) {
+        List<Vector> vectors = new ArrayList<>();
+        for (int columnIndex : columnIndexes) {
+            vectors.add(readColumn(block, columnIndex, decoders.get(vectors.size())));
+        }
+        return new Batch(block.rowCount(), vectors, block.sourceId());
     }
 
     private Vector readColumn(Block block, int columnIndex, BatchDecoder decoder) {

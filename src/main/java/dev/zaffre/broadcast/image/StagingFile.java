@@ -54,6 +54,8 @@ final class StagingFile implements AutoCloseable {
         }
         flushedSize += bufferedSize;
         bufferedSize = 0;
+        memory.free(buffer);
+        buffer = Buffer.EMPTY;
     }
 
     /** Ends appending, and returns the content, which is valid until {@link #close}. */

@@ -11,6 +11,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import java.util.BitSet;
@@ -36,6 +37,13 @@ public sealed interface Relation {
                     .map(Map.Entry::getKey)
                     .findFirst()
                     .orElse(null);
+        }
+
+        /** Returns whether each filter compares a column with literals or NULL, which is cheap and which statistics estimate. */
+        public boolean hasOnlySimpleFilters() {
+            return filters.stream()
+                    .allMatch(filter -> Comparisons.findComparedColumn(filter) != null
+                            || Scalars.isCall(filter, ScalarFunction.IS_NOT_NULL));
         }
 
         /** Returns the step that emits {@code outputs} of the rows. */

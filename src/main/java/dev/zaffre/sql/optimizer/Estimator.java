@@ -109,7 +109,7 @@ public final class Estimator {
                 < SELECTIVE_FRACTION * scan.table().rowCount();
     }
 
-    int getWorkerCount() {
+    public int getWorkerCount() {
         return catalog.getWorkerCount();
     }
 
@@ -205,7 +205,7 @@ public final class Estimator {
     }
 
     /** Returns the number of distinct values before any filter. */
-    double estimateDistinctCount(Expression value) {
+    public double estimateDistinctCount(Expression value) {
         if (value.type().equals(Type.BOOLEAN)) {
             return 2;
         }

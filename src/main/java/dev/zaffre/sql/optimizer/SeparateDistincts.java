@@ -2,8 +2,6 @@ package dev.zaffre.sql.optimizer;
 
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
-import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Aggregation;
@@ -121,11 +119,7 @@ record SeparateDistincts(Estimator estimator) {
     /** Returns whether {@code node} is a scan with simple filters and joins with shared images. It is then repeatable too. */
     private boolean isCheap(Relation node) {
         return switch (node) {
-            case Scan scan ->
-                scan.table().lookupKey() == null
-                        && scan.filters().stream()
-                                .allMatch(filter -> Comparisons.findComparedColumn(filter) != null
-                                        || Scalars.isCall(filter, ScalarFunction.IS_NOT_NULL));
+            case Scan scan -> scan.table().lookupKey() == null && scan.hasOnlySimpleFilters();
             case Extend extend -> isCheap(extend.input());
             case Join join ->
                 !join.kind().preservesRight()

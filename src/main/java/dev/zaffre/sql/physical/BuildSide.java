@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The image that a join probes.
  *
+ * @param imageId {@link #NO_IMAGE} if the join is partitioned
+ * @param rows the right side of the join, with its keys computed
  * @param layout the column at each position of the image
  * @param probeKeys for each key of the image, the value of the probe side that it must equal
  * @param filter selects the rows of a shared image that take part
@@ -44,10 +46,13 @@ import org.jspecify.annotations.Nullable;
  */
 record BuildSide(
         int imageId,
+        Relation rows,
         List<ColumnReference> layout,
         List<Expression> probeKeys,
         @Nullable Expression filter,
         List<Expression> residual) {
+    static final int NO_IMAGE = -1;
+
     private static final double MAX_REDUCING_ROW_COUNT = 10;
     /** Building a larger image takes over ten seconds, and scanning its columns about one. */
     private static final long MIN_REDUCED_IMAGE_BYTES = 1L << 30;
@@ -55,7 +60,12 @@ record BuildSide(
     /** Adds the image for the right side of {@code join}, with the columns {@code outputs}, to the plan. */
     static BuildSide create(Fragmenter fragmenter, Join join, List<ColumnReference> outputs) {
         return createImage(
-                fragmenter, join.withInputs(join.left(), reduceWideTable(fragmenter, join, outputs)), outputs);
+                fragmenter, join.withInputs(join.left(), reduceWideTable(fragmenter, join, outputs)), outputs, true);
+    }
+
+    /** Like {@link #create}, but adds no image to the plan. */
+    static BuildSide createPartitioned(Fragmenter fragmenter, Join join, List<ColumnReference> outputs) {
+        return createImage(fragmenter, join, outputs, false);
     }
 
     /** Returns the right side of {@code join}, reduced to the keys of the left if a few rows would probe a huge shared image. */
@@ -84,7 +94,8 @@ record BuildSide(
                 List.of(test(ScalarFunction.EQUAL, key.right(), probeKey)));
     }
 
-    private static BuildSide createImage(Fragmenter fragmenter, Join join, List<ColumnReference> outputs) {
+    private static BuildSide createImage(
+            Fragmenter fragmenter, Join join, List<ColumnReference> outputs, boolean isBroadcast) {
         BitSet rightIds = Relations.findOutputs(join.right());
         Map<Expression, Expression> probeKeysByBuildKey = new LinkedHashMap<>();
         List<Expression> residual = new ArrayList<>();
@@ -104,7 +115,8 @@ record BuildSide(
             // An image has at least one column.
             payloadIds.set(fragmenter.columns.assign(TRUE, assignments).index());
         }
-        Scan table = join.right() instanceof Scan scan
+        Scan table = isBroadcast
+                        && join.right() instanceof Scan scan
                         && assignments.isEmpty()
                         && fragmenter.estimator.shouldShareImage(scan)
                         && (scan.filters().isEmpty() || join.kind() != JoinKind.NULL_AWARE_MARK)
@@ -114,12 +126,18 @@ record BuildSide(
         payloadIds.or(Relations.findIds(filters));
         payloadIds.andNot(Relations.findIds(keys.keySet()));
         List<ColumnReference> layout = concatenate(keys.keySet(), fragmenter.columns.list(payloadIds));
-        List<Integer> keyPositions = IntStream.range(0, keys.size()).boxed().toList();
-        int imageId = fragmenter.builder.addImage(id -> table == null
-                ? new ImageSpec.QueryImage(
-                        id,
-                        fragmenter.createNestedPlan(Relations.extend(join.right(), assignments), layout),
-                        keyPositions)
+        Relation rows = Relations.extend(join.right(), assignments);
+        int imageId = isBroadcast ? addImage(fragmenter, rows, table, layout, keys.size()) : NO_IMAGE;
+        return new BuildSide(
+                imageId, rows, layout, List.copyOf(keys.values()), RowStream.toPositions(filters, layout), residual);
+    }
+
+    /** Adds the shared image of {@code table} if that is present, and otherwise a private one of {@code rows}. */
+    private static int addImage(
+            Fragmenter fragmenter, Relation rows, @Nullable Scan table, List<ColumnReference> layout, int keyCount) {
+        List<Integer> keyPositions = IntStream.range(0, keyCount).boxed().toList();
+        return fragmenter.builder.addImage(id -> table == null
+                ? new ImageSpec.QueryImage(id, fragmenter.createNestedPlan(rows, layout), keyPositions)
                 : new ImageSpec.TableImage(
                         id,
                         table.table().name(),
@@ -127,8 +145,6 @@ record BuildSide(
                         table.table().rowCount(),
                         layout.stream().map(table::describeColumn).toList(),
                         keyPositions));
-        return new BuildSide(
-                imageId, layout, List.copyOf(keys.values()), RowStream.toPositions(filters, layout), residual);
     }
 
     /** Adds {@code key} and returns true, unless its build side is a key already. */

@@ -42,26 +42,28 @@ public final class Fragmenter {
     /** The most groups that one task merges. */
     private static final double MAX_GATHERED_GROUP_COUNT = 50_000;
 
+    /** The values of the planner's settings. */
+    public record Options(SortStrategy sortStrategy, int partitionedJoinRowCount) {}
+
     final ColumnRegistry columns;
     final Estimator estimator;
     final UniqueKeys uniqueKeys;
     final PlanBuilder builder;
-    private final SortStrategy sortStrategy;
+    final Options options;
 
-    public Fragmenter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, SortStrategy sortStrategy) {
-        this(columns, estimator, uniqueKeys, sortStrategy, new PlanBuilder());
+    /** Whether an aggregation or a top-N reads all rows of the relation that is being planned, in any order. */
+    boolean hasReducingConsumer;
+
+    public Fragmenter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, Options options) {
+        this(columns, estimator, uniqueKeys, options, new PlanBuilder());
     }
 
     private Fragmenter(
-            ColumnRegistry columns,
-            Estimator estimator,
-            UniqueKeys uniqueKeys,
-            SortStrategy sortStrategy,
-            PlanBuilder builder) {
+            ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, Options options, PlanBuilder builder) {
         this.columns = columns;
         this.estimator = estimator;
         this.uniqueKeys = uniqueKeys;
-        this.sortStrategy = sortStrategy;
+        this.options = options;
         this.builder = builder;
     }
 
@@ -79,7 +81,7 @@ public final class Fragmenter {
 
     /** Returns the separate plan of a query image. */
     QueryPlan createNestedPlan(Relation root, List<ColumnReference> outputs) {
-        return new Fragmenter(columns, estimator, uniqueKeys, sortStrategy, builder.createNested())
+        return new Fragmenter(columns, estimator, uniqueKeys, options, builder.createNested())
                 .createPlan(
                         root,
                         outputs,
@@ -90,6 +92,16 @@ public final class Fragmenter {
 
     /** Returns the rows of {@code relation} with the {@code required} columns, in any order. */
     RowStream plan(Relation relation, List<ColumnReference> required) {
+        boolean hadReducingConsumer = hasReducingConsumer;
+        hasReducingConsumer = relation instanceof Sort sort
+                ? !sort.order().isEmpty() && sort.getEnd() <= MAX_ROOT_ROW_COUNT
+                : hadReducingConsumer || relation instanceof Aggregate;
+        RowStream rows = planNode(relation, required);
+        hasReducingConsumer = hadReducingConsumer;
+        return rows;
+    }
+
+    private RowStream planNode(Relation relation, List<ColumnReference> required) {
         return switch (relation) {
             case Scan scan -> planScan(scan, required);
             case Values values -> planValues(values, required);
@@ -100,7 +112,7 @@ public final class Fragmenter {
             case Expand expand -> planExpand(expand, required);
             case Union union -> planUnion(union, required);
             case Aggregate aggregate -> planAggregate(aggregate, required, aggregate.keys());
-            case Sort sort -> new SortPlanner(this, sortStrategy, sort).plan(required);
+            case Sort sort -> new SortPlanner(this, options.sortStrategy(), sort).plan(required);
             case Join join -> new JoinPlanner(this, join, required).plan();
         };
     }

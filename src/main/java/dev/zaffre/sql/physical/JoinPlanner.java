@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Plans one join as a step on the fragments of its left side. */
 final class JoinPlanner {
@@ -54,16 +55,46 @@ final class JoinPlanner {
         if (lookupKey != null && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)) {
             return planLookup((Scan) join.right(), lookupKey);
         }
+        JoinType type = switch (join.kind()) {
+            case RIGHT -> JoinType.INNER;
+            case FULL -> JoinType.LEFT;
+            case RIGHT_ANTI, RIGHT_SEMI -> JoinType.MATCHED_ROWS;
+            default ->
+                onlyFilters ? JoinType.SEMI : JoinType.valueOf(join.kind().name());
+        };
+        JoinPartitioner partitioner = new JoinPartitioner(fragmenter, join);
+        if (partitioner.shouldPartition()) {
+            return planPartitioned(partitioner, type);
+        }
         BuildSide build = BuildSide.create(fragmenter, join, rightOutputs);
-        if (join.kind() == JoinKind.RIGHT_ANTI || join.kind() == JoinKind.RIGHT_SEMI) {
+        if (type == JoinType.MATCHED_ROWS) {
             return planImageRows(columns -> fragmenter.plan(join.left(), columns), build);
         }
         if (join.kind().preservesRight()) {
-            return planRightPreserving(build);
+            return planRightPreserving(build, type);
         }
-        JoinType type =
-                onlyFilters ? JoinType.SEMI : JoinType.valueOf(join.kind().name());
         return probe(columns -> fragmenter.plan(join.left(), columns), type, build, leftOutputs, rightOutputs);
+    }
+
+    private RowStream planPartitioned(JoinPartitioner partitioner, JoinType type) {
+        BuildSide build = BuildSide.createPartitioned(fragmenter, join, rightOutputs);
+        Probe probe = prepareProbe(
+                columns -> fragmenter.plan(join.left(), columns), build.probeKeys(), build.residual(), leftOutputs);
+        List<ColumnReference> keys =
+                probe.keyPositions().stream().map(probe.rows().layout()::get).toList();
+        RowStream rows = probe.rows()
+                .select(concatenate(
+                        keys,
+                        probe.rows().layout().stream()
+                                .filter(column -> !keys.contains(column))
+                                .toList()));
+        Probe keysFirst =
+                new Probe(rows, IntStream.range(0, keys.size()).boxed().toList());
+        return partitioner.planJoin(
+                rows,
+                build,
+                node -> createJoinStep(node, keysFirst, type, build, leftOutputs, rightOutputs),
+                concatenate(leftOutputs, listAddedColumns(type, rightOutputs)));
     }
 
     private RowStream planLookup(Scan table, JoinKey key) {
@@ -89,12 +120,11 @@ final class JoinPlanner {
     }
 
     /** Plans the matches, and from a second evaluation of the left side the right rows that have none. */
-    private RowStream planRightPreserving(BuildSide build) {
+    private RowStream planRightPreserving(BuildSide build, JoinType type) {
         Function<List<ColumnReference>, RowStream> left = Relations.isRepeatable(join.left())
                 ? columns -> fragmenter.plan(join.left(), columns)
                 : materializeLeft();
-        RowStream matches = probe(
-                left, join.kind() == JoinKind.FULL ? JoinType.LEFT : JoinType.INNER, build, leftOutputs, rightOutputs);
+        RowStream matches = probe(left, type, build, leftOutputs, rightOutputs);
         Map<ColumnReference, Expression> nulls = new HashMap<>();
         leftOutputs.forEach(column -> nulls.put(column, new Literal(column.type(), null)));
         RowStream unmatched = planImageRows(left, build).project(List.of(), matches.layout(), nulls);
@@ -144,23 +174,37 @@ final class JoinPlanner {
             List<ColumnReference> probeOutputs,
             List<ColumnReference> buildOutputs) {
         Probe probe = prepareProbe(left, build.probeKeys(), build.residual(), probeOutputs);
-        List<ColumnReference> layout = probe.rows().layout();
-        List<ColumnReference> addedColumns = type == JoinType.MATCHED_ROWS
-                ? List.of(fragmenter.columns.create(Type.BIGINT), fragmenter.columns.create(Type.BIGINT))
-                : join.mark() == null ? buildOutputs : List.of(join.mark());
         return probe.rows()
                 .append(
-                        node -> new PlanNode.BroadcastJoin(
-                                node,
-                                type,
-                                build.imageId(),
-                                RowStream.listTypes(build.layout()),
-                                probe.keyPositions(),
-                                build.filter(),
-                                RowStream.toPositions(build.residual(), concatenate(layout, build.layout())),
-                                RowStream.findPositions(probeOutputs, layout),
-                                RowStream.findPositions(buildOutputs, build.layout())),
-                        concatenate(probeOutputs, addedColumns));
+                        node -> createJoinStep(node, probe, type, build, probeOutputs, buildOutputs),
+                        concatenate(probeOutputs, listAddedColumns(type, buildOutputs)));
+    }
+
+    private List<ColumnReference> listAddedColumns(JoinType type, List<ColumnReference> buildOutputs) {
+        if (type == JoinType.MATCHED_ROWS) {
+            return List.of(fragmenter.columns.create(Type.BIGINT), fragmenter.columns.create(Type.BIGINT));
+        }
+        return join.mark() == null ? buildOutputs : List.of(join.mark());
+    }
+
+    private static PlanNode.BroadcastJoin createJoinStep(
+            PlanNode input,
+            Probe probe,
+            JoinType type,
+            BuildSide build,
+            List<ColumnReference> probeOutputs,
+            List<ColumnReference> buildOutputs) {
+        List<ColumnReference> layout = probe.rows().layout();
+        return new PlanNode.BroadcastJoin(
+                input,
+                type,
+                build.imageId(),
+                RowStream.listTypes(build.layout()),
+                probe.keyPositions(),
+                build.filter(),
+                RowStream.toPositions(build.residual(), concatenate(layout, build.layout())),
+                RowStream.findPositions(probeOutputs, layout),
+                RowStream.findPositions(buildOutputs, build.layout()));
     }
 
     /** The left side on workers, with its keys computed. */

@@ -1,0 +1,71 @@
+package dev.zaffre.broadcast.partition;
+
+import dev.zaffre.broadcast.cache.SectionFile;
+import dev.zaffre.broadcast.image.ColumnSection;
+import dev.zaffre.broadcast.image.ColumnWriter;
+import dev.zaffre.broadcast.image.Image;
+import dev.zaffre.broadcast.image.KeyIndex;
+import dev.zaffre.broadcast.image.KeyIndexWriter;
+import dev.zaffre.broadcast.image.SectionWriter;
+import dev.zaffre.broadcast.image.StagedTable;
+import dev.zaffre.broadcast.join.ImageHandle;
+import dev.zaffre.broadcast.join.JoinDefinition;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.Buffer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The image of one task's build rows. Its sections are in the task's memory if that has room, and otherwise in files. */
+final class PartitionImage implements ImageHandle {
+    private final OperatorContext context;
+    private final List<SectionFile> files = new ArrayList<>();
+    private final CompletableFuture<Image> image = new CompletableFuture<>();
+
+    PartitionImage(OperatorContext context) {
+        this.context = context;
+    }
+
+    /** Builds the index and the columns that {@code join} reads from the sealed {@code rows}. It blocks. */
+    void buildSections(StagedTable rows, JoinDefinition join, boolean preservesBuild) throws IOException {
+        BitSet columnIndexes = join.findImageColumns();
+        if (preservesBuild) {
+            join.node().buildOutputs().forEach(columnIndexes::set);
+        }
+        Map<Integer, ColumnSection> columns = new HashMap<>();
+        KeyIndex index = new KeyIndex(writeSection(new KeyIndexWriter(rows, join.imageKeys())));
+        for (int columnIndex : columnIndexes.stream().toArray()) {
+            Buffer section = writeSection(new ColumnWriter(rows, columnIndex));
+            // A dictionary must outlive the operator.
+            columns.put(
+                    columnIndex,
+                    new ColumnSection(
+                            section,
+                            join.node().imageTypes().get(columnIndex),
+                            context.getFragment().memory()));
+        }
+        image.complete(new Image(index, columns));
+    }
+
+    @Override
+    public CompletableFuture<Image> getImage() {
+        return image;
+    }
+
+    @Override
+    public void close() {
+        files.forEach(SectionFile::close);
+    }
+
+    private Buffer writeSection(SectionWriter writer) throws IOException {
+        if (context.getMemory().canGrow(writer.getMaxSize())) {
+            return writer.writeToMemory(context.getMemory());
+        }
+        files.add(SectionFile.write(context.getFragment().spillDirectory(), writer.getMaxSize(), writer::write));
+        return files.getLast().getBuffer();
+    }
+}
