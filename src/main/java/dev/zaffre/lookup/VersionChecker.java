@@ -3,6 +3,7 @@ package dev.zaffre.lookup;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Futures;
 import dev.zaffre.lookup.source.LookupSource;
+import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import java.util.HashMap;
@@ -32,7 +33,8 @@ public final class VersionChecker {
 
     /**
      * Returns the versions of the lookup tables of {@code plan}, or none if its {@code workerCount} workers are to check
-     * them themselves. The future fails with LOOKUP_FAILED.
+     * them themselves, as the one worker of a SINGLE fragment always does.
+     * The future fails with LOOKUP_FAILED.
      */
     public CompletableFuture<LookupVersions> fetchVersions(QueryPlan plan, int workerCount) {
         if (workerCount <= maxCheckingWorkerCount) {
@@ -40,6 +42,7 @@ public final class VersionChecker {
         }
         Map<String, CompletableFuture<List<String>>> checksByTable = new HashMap<>();
         plan.fragments().stream()
+                .filter(fragment -> fragment.placement() != Fragment.Placement.SINGLE)
                 .flatMap(fragment -> fragment.listSteps().stream())
                 .filter(PlanNode.LookupJoin.class::isInstance)
                 .map(step -> ((PlanNode.LookupJoin) step).tableName())

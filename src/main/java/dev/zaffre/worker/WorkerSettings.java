@@ -19,8 +19,8 @@ public final class WorkerSettings {
             configuration -> configuration.get(NodeSettings.MEMORY) / 10 * 3);
     public static final Setting<Long> CACHE_LIMIT = Setting.ofSize(
             "worker.cache_limit",
-            "Memory for the caches of columns, broadcast images and lookups together. Default: 40% of node.memory.",
-            configuration -> configuration.get(NodeSettings.MEMORY) / 10 * 4);
+            "Memory for the caches of columns, broadcast images and lookups together. Default: 50% of node.memory.",
+            configuration -> configuration.get(NodeSettings.MEMORY) / 2);
     public static final Setting<CacheMode> JOIN_INDEX = Setting.ofEnum(
             "worker.join_index",
             "Whether the column cache also holds, for each fact row, its dimension row and narrow dimension columns.",

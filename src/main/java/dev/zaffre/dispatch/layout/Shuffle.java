@@ -56,11 +56,13 @@ record Shuffle(TaskLayout layout, List<GroupDraft> producers, Fragment fragment)
         int maxPartitionCount = spec.limits().maxPartitionCount();
         int maxColumnCount = Math.min(spec.getGrid().workerCount() / rows.size(), maxPartitionCount);
         long rowCount = estimateShuffledRowCount();
-        int columnCount = countUsefulTasks(rowCount / rows.size(), maxColumnCount);
         boolean isRange = getProducer().output() instanceof Output.Range;
+        // Sorted rows are wider than groups, and no relay combines them.
+        long weightedRowCount = isRange ? rowCount * MAX_WORKERS_PER_USEFUL_TASK : rowCount;
+        int columnCount = countUsefulTasks(weightedRowCount / rows.size(), maxColumnCount);
         // The root reads range partitions one after the other, so many small ones would leave it waiting.
         int maxColumnTaskCount = isRange ? maxPartitionCount / columnCount : maxPartitionCount;
-        int reducerCount = countUsefulTasks(rowCount / columnCount, Math.min(rows.size(), maxColumnTaskCount));
+        int reducerCount = countUsefulTasks(weightedRowCount / columnCount, Math.min(rows.size(), maxColumnTaskCount));
         int firstRow = chooseFirst(reducerCount, rows.size());
         ToIntBiFunction<Range, Integer> findWorker =
                 columnCount == maxColumnCount ? spec::findWorkerAt : spec::findWorker;
