@@ -59,14 +59,15 @@ final class SegmentAllocator {
     }
 
     private void prepareSpare() {
-        MemoryContext memory = pool.createContext();
-        Buffer buffer = memory.allocate(MAX_CAPACITY);
-        for (long offset = 0; offset < MAX_CAPACITY; offset += OS_PAGE_SIZE) {
-            buffer.setByte(offset, (byte) 0);
+        try {
+            MemoryContext memory = pool.createContext();
+            Buffer buffer = memory.allocate(MAX_CAPACITY);
+            for (long offset = 0; offset < MAX_CAPACITY; offset += OS_PAGE_SIZE) {
+                buffer.setByte(offset, (byte) 0);
+            }
+            lock.update(() -> spares.add(new Allocation(memory, buffer)));
+        } finally {
+            lock.update(() -> preparingCount--);
         }
-        lock.update(() -> {
-            preparingCount--;
-            spares.add(new Allocation(memory, buffer));
-        });
     }
 }

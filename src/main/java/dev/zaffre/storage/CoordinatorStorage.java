@@ -145,6 +145,10 @@ public final class CoordinatorStorage implements AutoCloseable {
         FileTransfer.registerHandler(transport, directory, executor);
         transport.registerHandler(StorageMessages.REPORT, (connection, report, _) -> {
             requireSameCluster(connection, report);
+            if (holdings.findWorker(connection.getPeer().nodeId()) == null
+                    && report.generation() > store.getState().generation()) {
+                pins.recordMissedCatalog(report.generation());
+            }
             // On the event loop, so that the reports of one worker apply in order.
             holdings.addReport(connection, report);
             return CompletableFuture.supplyAsync(() -> Response.of(answerReport(connection, report)), executor);

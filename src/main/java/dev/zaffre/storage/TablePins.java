@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class TablePins {
     private final Object loadLock = new Object();
 
     private volatile TableSet current = TableSet.EMPTY;
+    private final AtomicLong missedGeneration = new AtomicLong();
 
     @GuardedBy("this")
     private final Map<TableSet, Integer> pinCounts = new HashMap<>();
@@ -37,6 +39,17 @@ final class TablePins {
 
     TableSet getCurrent() {
         return current;
+    }
+
+    /** Records a catalog that may have been confirmed while the coordinator was cut off from the workers. */
+    void recordMissedCatalog(long generation) {
+        missedGeneration.accumulateAndGet(generation, Math::max);
+    }
+
+    /** Returns whether a catalog of {@link #recordMissedCatalog} has replaced {@code tables}. */
+    boolean precedesMissedCatalog(TableSet tables) {
+        return tables.getState().generation()
+                < Math.min(missedGeneration.get(), current.getState().generation());
     }
 
     /** Makes the stored catalog the current one. */
@@ -90,6 +103,7 @@ final class TablePins {
         return current.findEntry(fileId) != null || isPinned(fileId);
     }
 
+    /** Tests {@link #current} again, because it may have changed since the caller read it without the lock. */
     private synchronized boolean isPinned(long fileId) {
         return current.findEntry(fileId) != null
                 || pinCounts.keySet().stream().anyMatch(tables -> tables.findEntry(fileId) != null);

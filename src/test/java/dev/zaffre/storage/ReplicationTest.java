@@ -251,6 +251,20 @@ class ReplicationTest {
     }
 
     @Test
+    void replacedFilesStayUntilADisconnectedCoordinatorReturns() {
+        cluster.startNodes(3);
+        cluster.startCoordinator("coordinator-1");
+        cluster.stopNode("coordinator-1");
+
+        changeTable(Action.REPLACE, "t", 1_000);
+        changeTable(Action.REPLACE, "t", 2_000);
+        assertThat(countCopies()).isEqualTo(3 * 2 * FILE_COUNT);
+
+        cluster.startCoordinator("coordinator-1");
+        waitUntil("unneeded copies are deleted", () -> countCopies() == 2 * FILE_COUNT);
+    }
+
+    @Test
     void confirmedChangeSurvivesOldDisksAndARepeatedImport() throws IOException {
         cluster.copyDisk(WRITER, "old-coordinator");
         cluster.copyDisk("worker-0", "old-worker");

@@ -5,6 +5,7 @@ import dev.zaffre.broadcast.LiveWorker;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.coordinator.cluster.Membership;
+import dev.zaffre.coordinator.execution.DistributedQuery.PinnedPlan;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryEngine;
@@ -57,11 +58,13 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
 
     @Override
     public PreparedQuery prepare(SqlStatement statement) {
-        long submittedNanos = System.nanoTime();
+        return new DistributedQuery(() -> planStatement(statement), services);
+    }
+
+    private PinnedPlan planStatement(SqlStatement statement) {
         TableSnapshot tables = services.storage().pinTables();
         try {
-            return new DistributedQuery(
-                    catalog.planWith(tables, () -> planner.plan(statement)), tables, services, submittedNanos);
+            return new PinnedPlan(catalog.planWith(tables, () -> planner.plan(statement)), tables);
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;

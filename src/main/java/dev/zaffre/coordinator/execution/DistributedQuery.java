@@ -14,6 +14,7 @@ import dev.zaffre.storage.TableSnapshot;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,23 +30,33 @@ final class DistributedQuery implements PreparedQuery {
             double workerCpuMs,
             @Nullable Double releasedAfterMs) {}
 
-    private final QueryPlan plan;
-    private final TableSnapshot tables;
+    record PinnedPlan(QueryPlan plan, TableSnapshot tables) {}
+
+    /** Ends the execution of a plan whose tables may have been replaced before the query was submitted. */
+    private static final class StalePlanException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final Supplier<PinnedPlan> planner;
     private final ExecutionServices services;
     private final PlanMonitor monitor;
     private final QueryScope scope = new QueryScope();
-    private final PlanExecution execution;
-    private final long submittedNanos;
+    private final long submittedNanos = System.nanoTime();
     private final double planningMillis;
     /** Whoever sets it, the start or an earlier cancellation, releases {@link #tables}. */
     private final AtomicBoolean claimed = new AtomicBoolean();
 
     private volatile @Nullable Double releasedAfterMillis;
 
-    DistributedQuery(QueryPlan plan, TableSnapshot tables, ExecutionServices services, long submittedNanos) {
-        this.plan = plan;
-        this.tables = tables;
-        this.submittedNanos = submittedNanos;
+    private volatile QueryPlan plan;
+    private volatile TableSnapshot tables;
+    private volatile PlanExecution execution;
+
+    DistributedQuery(Supplier<PinnedPlan> planner, ExecutionServices services) {
+        PinnedPlan pinned = planner.get();
+        plan = pinned.plan();
+        tables = pinned.tables();
+        this.planner = planner;
         this.services = services;
         monitor = new PlanMonitor(plan.analyzedPlan() != null);
         execution = new PlanExecution(plan.getExecutedPlan(), tables, services, scope, monitor);
@@ -89,9 +100,9 @@ final class DistributedQuery implements PreparedQuery {
     }
 
     private void run(String queryId, ResultWriter writer) {
-        try (tables) {
+        try {
             if (plan.analyzedPlan() == null) {
-                execution.run(new SpoolTarget(plan, writer, services.memoryShortage()));
+                spoolResult(writer);
             } else {
                 QueryPlan report = MetadataStatements.createTextPlan(analyzePlan());
                 new PlanExecution(report, tables, services, scope, new PlanMonitor(false))
@@ -103,8 +114,37 @@ final class DistributedQuery implements PreparedQuery {
                 LOGGER.error("Query {} failed", queryId, failure);
             }
             writer.fail(failure);
+        } finally {
+            tables.close();
         }
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
+    }
+
+    private void spoolResult(ResultWriter writer) {
+        try {
+            execution.run(new SpoolTarget(plan, writer, services.memoryShortage()), () -> {
+                // A query that has delivered rows began before the coordinator was cut off.
+                if (tables.mayBeStale() && writer.tryReset()) {
+                    throw new StalePlanException();
+                }
+            });
+        } catch (StalePlanException _) {
+            replacePlan();
+            spoolResult(writer);
+        }
+    }
+
+    private void replacePlan() {
+        PinnedPlan pinned = planner.get();
+        tables.close();
+        tables = pinned.tables();
+        if (!pinned.plan().columns().equals(plan.columns())) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "The query's columns changed with a table while the coordinator was cut off from the workers");
+        }
+        plan = pinned.plan();
+        execution = new PlanExecution(plan, tables, services, scope, monitor);
     }
 
     /** Runs the plan without keeping its rows, and returns the text of EXPLAIN ANALYZE. */

@@ -49,6 +49,7 @@ final class PlanExecution {
     private final AttemptQueues queues;
     private long queuedSinceNanos = System.nanoTime();
     private volatile long attemptStartNanos;
+    private Runnable planCheck = () -> {};
     private boolean wasSuspended;
     private boolean needsCurrentView;
 
@@ -74,6 +75,12 @@ final class PlanExecution {
 
     /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
     void run(ResultTarget target) {
+        run(target, () -> {});
+    }
+
+    /** {@code checkPlan} runs before each attempt and after each failure. Its exception ends the execution. */
+    void run(ResultTarget target, Runnable checkPlan) {
+        planCheck = checkPlan;
         try {
             while (true) {
                 attemptStartNanos = System.nanoTime();
@@ -88,6 +95,7 @@ final class PlanExecution {
                     if (target.isComplete()) {
                         return;
                     }
+                    planCheck.run();
                     if (failure instanceof SuspensionException) {
                         suspendUntilAwaited(target);
                     } else {
@@ -162,7 +170,9 @@ final class PlanExecution {
         try {
             scope.await(queues.awaitRun(workerCount, turnEnd));
             attemptStartNanos = System.nanoTime();
-            services.attempts().run(prepareAttempt(request, descriptors, target, turnEnd, attemptMonitor), scope);
+            Attempt.Request attempt = prepareAttempt(request, descriptors, target, turnEnd, attemptMonitor);
+            planCheck.run();
+            services.attempts().run(attempt, scope);
         } finally {
             turnEnd.complete(null);
         }

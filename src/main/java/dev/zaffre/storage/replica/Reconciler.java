@@ -132,10 +132,10 @@ public final class Reconciler {
         catalog.prepareCatalog(writer, preparation);
     }
 
-    /** Blocks until the catalog of {@code coordinator} is stored durably, and the coordinators that respond use it. */
+    /** Blocks until the catalog of {@code coordinator} is stored durably, and the connected coordinators use it. */
     public void pullCatalog(Connection coordinator) throws IOException {
         catalog.pull(coordinator, Long.MAX_VALUE);
-        reporter.reportToAll();
+        reporter.reportCatalog();
         requestRound();
     }
 
@@ -199,7 +199,7 @@ public final class Reconciler {
                 applicable.add(instructions);
             }
         }
-        if (applicable.size() == responses.size()) {
+        if (applicable.size() == responses.size() && reporter.includesEveryCoordinator(responses.keySet())) {
             deleteUnneededFiles(applicable, changeCountBefore);
         }
         boolean isComplete = copyMissingFiles(applicable);

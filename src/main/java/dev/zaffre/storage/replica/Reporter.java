@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,26 +20,57 @@ final class Reporter {
     private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+    /** Above the default lease timeout, which ends a call to a silent coordinator earlier. */
+    private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(20);
+    /** The queries of a coordinator without workers have all failed by then. */
+    private static final Duration MAX_ABSENCE = Duration.ofMinutes(1);
 
     private final Supplier<Report> reportSupplier;
     private final Set<Connection> coordinators = ConcurrentHashMap.newKeySet();
+
+    /** By node id, the last connection on which each coordinator has answered. */
+    private final Map<String, Connection> recentCoordinators = new ConcurrentHashMap<>();
 
     Reporter(Supplier<Report> reportSupplier) {
         this.reportSupplier = reportSupplier;
     }
 
     /** Reports to {@code coordinator} now, and includes it in later reports until the connection closes. */
-    CompletableFuture<Instructions> addCoordinator(Connection coordinator) {
+    CompletableFuture<?> addCoordinator(Connection coordinator) {
         if (coordinators.add(coordinator)) {
             coordinator.addCloseListener(() -> coordinators.remove(coordinator));
         }
-        return sendReport(coordinator, FIRST_REPORT_TIMEOUT);
+        return sendReport(coordinator, FIRST_REPORT_TIMEOUT).thenRun(() -> addRecentCoordinator(coordinator));
+    }
+
+    /** Returns whether {@code responders} are all coordinators that may have queries, also those that have disconnected. */
+    boolean includesEveryCoordinator(Set<Connection> responders) {
+        return responders.containsAll(recentCoordinators.values());
     }
 
     /** Blocks for the responses; that of a coordinator that did not respond in time is absent. */
     Map<Connection, @Nullable Instructions> reportToAll() {
+        return collectResponses(_ -> REPORT_TIMEOUT);
+    }
+
+    /** Blocks until each coordinator that may send work has adopted the worker's catalog, or has disconnected. */
+    void reportCatalog() {
+        collectResponses(
+                coordinator -> recentCoordinators.containsValue(coordinator) ? ADOPTION_TIMEOUT : REPORT_TIMEOUT);
+    }
+
+    private void addRecentCoordinator(Connection coordinator) {
+        String nodeId = coordinator.getPeer().nodeId();
+        recentCoordinators.put(nodeId, coordinator);
+        coordinator.addCloseListener(
+                () -> CompletableFuture.delayedExecutor(MAX_ABSENCE.toNanos(), TimeUnit.NANOSECONDS)
+                        .execute(() -> recentCoordinators.remove(nodeId, coordinator)));
+    }
+
+    private Map<Connection, @Nullable Instructions> collectResponses(Function<Connection, Duration> chooseTimeout) {
         Map<Connection, CompletableFuture<Instructions>> calls = new HashMap<>();
-        coordinators.forEach(coordinator -> calls.put(coordinator, sendReport(coordinator, REPORT_TIMEOUT)));
+        coordinators.forEach(
+                coordinator -> calls.put(coordinator, sendReport(coordinator, chooseTimeout.apply(coordinator))));
         Map<Connection, @Nullable Instructions> responses = new HashMap<>();
         calls.forEach((coordinator, call) -> responses.put(
                 coordinator, call.handle((_, failure) -> failure == null).join() ? call.join() : null));
