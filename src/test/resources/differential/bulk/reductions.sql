@@ -23,3 +23,6 @@ SELECT count(*) FROM bulk b, (SELECT DISTINCT k * 1000 AS bound FROM regions) r 
 SELECT count(*), count(r.k) FROM bulk b LEFT JOIN (SELECT DISTINCT k FROM regions) r ON r.k = b.id;
 SELECT count(*) FROM bulk WHERE id NOT IN (SELECT id + 1 FROM regions);
 SELECT b.id, o.label FROM bulk b JOIN orders o ON o.id = b.id WHERE o.flag;
+-- Keys that are computed for each group.
+SELECT CAST(sold_on AS VARCHAR), CASE WHEN flag THEN 'a' END, count(*), avg(weight), sum(k + 1), stddev(weight) FROM bulk GROUP BY 1, 2;
+SELECT k % 3, sum(k % 3), max(note) FROM bulk GROUP BY 1;

@@ -214,6 +214,13 @@ class PlanShapeTest {
     }
 
     @Test
+    void keyOfFewValuesIsComputedAfterGrouping() {
+        assertThat(describeShape("SELECT CAST(sale_date AS VARCHAR), count(*) FROM sales GROUP BY 1"))
+                .containsExactly(
+                        "SOURCE: sales, Partial -> Gather", "ROOT: RemoteSource, Aggregate, Project, Aggregate");
+    }
+
+    @Test
     void groupingSetsCopyGroupsInsteadOfRows() {
         assertThat(describeShape("SELECT channel, quantity, sum(amount) FROM sales GROUP BY ROLLUP (channel, quantity)")
                         .getFirst())
@@ -276,7 +283,9 @@ class PlanShapeTest {
     void stringFilterOfALargeDimensionRunsInAScanOnlyForALargeProbeSide() {
         String sql = "SELECT sum(amount) FROM sales JOIN product USING (product_id) WHERE product_name LIKE '%X1%'";
 
-        assertThat(PlanPrinter.print(plan(sql))).contains("Scan product[product_id] filter=like(product_name");
+        assertThat(PlanPrinter.print(plan(sql)))
+                .contains("Scan product[product_id] filter=like(product_name")
+                .containsOnlyOnce("like(");
         assertThat(PlanPrinter.print(plan(sql + " AND sale_date = '2026-01-01'")))
                 .doesNotContain("Scan product");
     }

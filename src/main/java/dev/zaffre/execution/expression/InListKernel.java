@@ -22,6 +22,9 @@ final class InListKernel implements Kernel {
 
     private static final int SLOTS_PER_VALUE = 8;
 
+    /** Keeps the values that meet an occupied slot, and need a comparison, few. */
+    private static final int MIN_SLOT_COUNT = 1024;
+
     private final Type type;
     private final List<Object> values;
     private final MemoryContext memory;
@@ -31,6 +34,7 @@ final class InListKernel implements Kernel {
 
     private long[] memberHashes = new long[0];
     private long[] hashes = new long[0];
+    private int[] candidateRows = new int[0];
 
     InListKernel(Type type, List<Object> values, MemoryContext memory) {
         this.type = type;
@@ -46,8 +50,8 @@ final class InListKernel implements Kernel {
         Vector operand = invocation.getArgument(0);
         int rowCount = invocation.rowCount();
         Buffer output = invocation.output();
+        output.fill((byte) 0);
         if (type.getLayout() == Layout.LONG && values.size() <= MAX_LINEAR_SIZE) {
-            output.fill((byte) 0);
             for (int index = 0; index < values.size(); index++) {
                 markEqualRows(operand.values(), members.getLong(index), rowCount, output);
             }
@@ -55,11 +59,23 @@ final class InListKernel implements Kernel {
         }
         if (hashes.length < rowCount) {
             hashes = new long[Math.max(rowCount, 2 * hashes.length)];
+            candidateRows = new int[hashes.length];
         }
         Arrays.fill(hashes, 0, rowCount, 0);
         Hashing.combineColumn(operand, rowCount, hashes);
+        findMembers(members, operand, rowCount, output);
+    }
+
+    private void findMembers(Vector memberValues, Vector operand, int rowCount, Buffer output) {
+        int[] table = slots;
+        int candidateCount = 0;
         for (int row = 0; row < rowCount; row++) {
-            output.setLong(row, Integer.signum(slots[findSlot(members, hashes[row], operand, row)]));
+            candidateRows[candidateCount] = row;
+            candidateCount += -table[(int) hashes[row] & (table.length - 1)] >>> 31;
+        }
+        for (int index = 0; index < candidateCount; index++) {
+            int row = candidateRows[index];
+            output.setLong(row, Integer.signum(table[findSlot(memberValues, hashes[row], operand, row)]));
         }
     }
 
@@ -69,7 +85,7 @@ final class InListKernel implements Kernel {
         Vector vector = builder.build();
         memberHashes = new long[values.size()];
         Hashing.combineColumn(vector, values.size(), memberHashes);
-        slots = new int[Integer.highestOneBit(SLOTS_PER_VALUE * (values.size() + 1))];
+        slots = new int[Math.max(MIN_SLOT_COUNT, Integer.highestOneBit(SLOTS_PER_VALUE * (values.size() + 1)))];
         for (int index = 0; index < values.size(); index++) {
             slots[findSlot(vector, memberHashes[index], vector, index)] = index + 1;
         }

@@ -86,11 +86,14 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
         };
         return groupedValues.containsAll(earlyKeys)
                 ? lookUpGroups.apply(aggregate.aggregations())
-                : aggregateAgain(aggregate, lookUpGroups);
+                : aggregateAgain(aggregate, columns, lookUpGroups);
     }
 
-    private Relation aggregateAgain(
-            Aggregate aggregate, Function<Map<ColumnReference, Aggregation>, Relation> lookUpGroups) {
+    /** Returns {@code aggregate} as a merge of the finer groups that {@code finerGroups} creates for given aggregations. */
+    static Relation aggregateAgain(
+            Aggregate aggregate,
+            ColumnRegistry columns,
+            Function<Map<ColumnReference, Aggregation>, Relation> finerGroups) {
         Map<ColumnReference, Aggregation> partials = new LinkedHashMap<>();
         Map<ColumnReference, Aggregation> merges = new LinkedHashMap<>();
         aggregate.aggregations().forEach((result, aggregation) -> {
@@ -98,7 +101,7 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
             partials.put(partial, aggregation);
             merges.put(result, new Aggregation(aggregation.function().getMergeFunction(), partial));
         });
-        return new Aggregate(lookUpGroups.apply(partials), aggregate.keys(), merges);
+        return new Aggregate(finerGroups.apply(partials), aggregate.keys(), merges);
     }
 
     private boolean shrinks(Relation input, List<ColumnReference> keys) {

@@ -15,8 +15,9 @@ public final class Optimizer {
         Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
         Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
         Relation narrowed = new LateMaterialization(columns, estimator, uniqueKeys).rewrite(aggregated);
-        Relation reduced = new SemiJoinReduction(columns, estimator).rewrite(narrowed);
-        Relation separated = new SeparateDistincts(estimator).rewrite(reduced);
+        Relation reduced = new SemiJoinReduction(columns, estimator, uniqueKeys).rewrite(narrowed);
+        Relation deferred = new LateGroupKeys(columns, estimator).rewrite(reduced);
+        Relation separated = new SeparateDistincts(estimator).rewrite(deferred);
         Relation bounded = new ClusteredScans(columns, estimator).rewrite(separated);
         Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
         return new ReversedExistenceJoins(estimator).rewrite(grouped);

@@ -17,6 +17,7 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Shrinks an input of a join to the keys that can match. If every key of one side occurs in a filtered table, the scan
  * below the other side is semi-joined with that table before it is aggregated or built into a private image.
  */
-record SemiJoinReduction(ColumnRegistry columns, Estimator estimator) {
+record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
     /** A smaller input is processed faster than another image is built. */
     private static final double MIN_INPUT_ROW_COUNT = 100_000;
 
@@ -72,16 +73,23 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator) {
         if (!(join.right() instanceof Scan scan && estimator.isShareable(scan.table()))) {
             return join.withInputs(left, reduce(join.right(), join.left(), keys));
         }
-        return join.withInputs(
-                dropsUnmatchedRows(join) && keys.size() == 1 ? reduceByStringFilter(left, scan, keys.getFirst()) : left,
-                scan);
+        Relation reduced =
+                dropsUnmatchedRows(join) && keys.size() == 1 ? reduceByStringFilter(left, scan, keys.getFirst()) : null;
+        if (reduced == null) {
+            return join.withInputs(left, scan);
+        }
+        // The only match of a remaining row has passed the filters.
+        boolean areFiltersApplied = scan.filters().stream().noneMatch(Scalars::canFail)
+                && JoinKey.list(join).size() == 1
+                && uniqueKeys.hasAtMostOneMatch(join);
+        return join.withInputs(reduced, areFiltersApplied ? new Scan(scan.table(), scan.columns(), List.of()) : scan);
     }
 
     /**
      * Semi-joins {@code probe} with the keys of the rows of {@code dimension} that pass its filters, if these read long strings.
      * The cluster then reads each string once and in order, whereas each worker would read those of its own shared image.
      */
-    private Relation reduceByStringFilter(Relation probe, Scan dimension, Equality key) {
+    private @Nullable Relation reduceByStringFilter(Relation probe, Scan dimension, Equality key) {
         Scan source = removeFallibleFilters(dimension);
         double rowCount = (double) source.table().rowCount();
         boolean readsFlatStrings = columns.list(Relations.findIds(source.filters())).stream()
@@ -90,7 +98,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator) {
         if (!readsFlatStrings
                 || estimator.estimateRowCount(source) > MAX_RETAINED_FRACTION * rowCount
                 || estimator.estimateRowCount(probe) < MAX_RETAINED_FRACTION * rowCount) {
-            return probe;
+            return null;
         }
         ColumnReference sourceKey = columns.create(key.right());
         return new Join(

@@ -73,7 +73,11 @@ final class TimeFieldKernel implements Kernel {
                 // No period is in the slot of another.
                 Arrays.setAll(cache, index -> index / 2 + 1);
             }
-            applyWithCache(invocation, values, numberPeriods(values, invocation.rowCount(), invocation.output()));
+            Buffer output = invocation.output();
+            if (!tryReadCache(
+                    cache, numberPeriods(values, invocation.rowCount(), output), invocation.rowCount(), output)) {
+                applyWithCache(invocation, values, numberPeriods(values, invocation.rowCount(), output));
+            }
             return;
         }
         for (int row = 0; row < invocation.rowCount(); row++) {
@@ -108,12 +112,27 @@ final class TimeFieldKernel implements Kernel {
         return target;
     }
 
+    /** Returns whether every period was cached. Without a branch, this loop is several times faster than one that fills the cache. */
+    private static boolean tryReadCache(long[] pairs, Buffer periods, int rowCount, Buffer output) {
+        long differences = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long period = periods.getLong(row);
+            differences |= pairs[getCacheIndex(period)] ^ period;
+            output.setLong(row, pairs[getCacheIndex(period) + 1]);
+        }
+        return differences == 0;
+    }
+
+    private static int getCacheIndex(long period) {
+        return 2 * ((int) period & (CACHE_SLOT_COUNT - 1));
+    }
+
     private void applyWithCache(Invocation invocation, Buffer values, Buffer periods) {
         long[] pairs = cache;
         Buffer output = invocation.output();
         for (int row = 0; row < invocation.rowCount(); row++) {
             long period = periods.getLong(row);
-            int index = 2 * ((int) period & (CACHE_SLOT_COUNT - 1));
+            int index = getCacheIndex(period);
             if (pairs[index] != period && !invocation.isNull(row)) {
                 pairs[index + 1] = computeResult(values.getLong(row));
                 pairs[index] = period;
