@@ -43,17 +43,17 @@ final class PartialAggregateOperator extends AggregateOperator {
             table = new GroupTable(format, SEED, context);
             policy.startTable();
         }
-        if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount())) || table.isFull(batch)) {
+        if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount(), format.selectKeys(batch))) || table.isFull(batch)) {
             emitTable();
         } else if (table.tryAdd(batch)) {
-            policy.addRows(format.selectKeys(batch));
+            policy.addRows(batch.rowCount());
             input = null;
         }
     }
 
     /** Makes each row a group of its own. */
     private Batch passThrough(Batch batch) {
-        policy.addRows(format.selectKeys(batch));
+        policy.addRows(batch.rowCount());
         input = null;
         if (singleRowGroups.length == 0) {
             singleRowGroups = new long[context.getBatchSize()];

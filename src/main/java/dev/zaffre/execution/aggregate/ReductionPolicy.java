@@ -2,6 +2,8 @@ package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Vector;
+import java.util.stream.IntStream;
 
 /**
  * Decides whether a partial aggregation is effective. When a table is about to outgrow the cache, the share of recent rows that
@@ -20,35 +22,25 @@ final class ReductionPolicy {
     /** The rows that pass through before grouping is tried again, for each group that was not worth it. */
     private static final int PASS_THROUGH_FACTOR = 16;
 
-    private static final int ASCENDING_SAMPLE_STRIDE = 64;
+    private static final int MIN_ASCENDING_ROW_COUNT = 64;
 
-    private final int minGroupCount;
+    private final boolean combinesStreams;
     private long totalRowCount;
     private long windowStartRowCount;
     private int windowStartGroupCount;
     private double previousHitRate;
     private long passThroughEndRowCount;
 
-    /** Whether the table has one integer key that has risen from batch to batch, so that its groups are unlikely to recur. */
-    private boolean isAscending;
-
-    private long lastKey;
-
     /**
-     * An aggregation that {@code combinesStreams} sees each key once in each stream, so its hit rate says nothing until
-     * several streams have arrived.
+     * An aggregation that {@code combinesStreams} sees each key once in each stream, perhaps in order, so its hit rate says
+     * nothing until several streams have arrived.
      */
     ReductionPolicy(boolean combinesStreams) {
-        minGroupCount = combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT;
+        this.combinesStreams = combinesStreams;
     }
 
-    void addRows(Batch keys) {
-        totalRowCount += keys.rowCount();
-        isAscending &= keys.columns().size() == 1 && keys.getColumn(0).getLayout() == Layout.LONG;
-        for (int row = 0; isAscending && row < keys.rowCount(); row += ASCENDING_SAMPLE_STRIDE) {
-            isAscending = lastKey <= keys.getColumn(0).getLong(row);
-            lastKey = keys.getColumn(0).getLong(row);
-        }
+    void addRows(int rowCount) {
+        totalRowCount += rowCount;
     }
 
     boolean shouldPassThrough() {
@@ -59,12 +51,10 @@ final class ReductionPolicy {
     void startTable() {
         windowStartRowCount = totalRowCount;
         windowStartGroupCount = 0;
-        isAscending = true;
-        lastKey = Long.MIN_VALUE;
     }
 
     /** Returns whether the table may grow its index. If not, the caller flushes it. */
-    boolean decideGrowth(int groupCount) {
+    boolean decideGrowth(int groupCount, Batch nextKeys) {
         long windowRowCount = Math.max(1, totalRowCount - windowStartRowCount);
         double hitRate = 1 - (double) (groupCount - windowStartGroupCount) / windowRowCount;
         windowStartRowCount = totalRowCount;
@@ -74,12 +64,23 @@ final class ReductionPolicy {
         boolean expectsRepeats = groupCount < hitRate * totalRowCount && hitRate >= MIN_HIT_RATE_RISE * previousHitRate;
         previousHitRate = hitRate;
         double minHitRate = groupCount < MEDIUM_GROUP_COUNT ? MIN_MEDIUM_HIT_RATE : MIN_GROWTH_HIT_RATE;
-        if (groupCount < minGroupCount || ((hitRate >= minHitRate || expectsRepeats) && !isAscending)) {
+        if (groupCount < (combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT)
+            || ((hitRate >= minHitRate || expectsRepeats) && (combinesStreams || !isAscending(nextKeys)))) {
             return true;
         }
         if (hitRate < MIN_GROUPING_HIT_RATE) {
             passThroughEndRowCount = totalRowCount + (long) PASS_THROUGH_FACTOR * groupCount;
         }
         return false;
+    }
+
+    /** Returns whether there is one integer key and it only rises, so that the groups in the table are unlikely to recur. */
+    private static boolean isAscending(Batch keys) {
+        Vector key = keys.getColumn(0);
+        int lastRow = keys.rowCount() - 1;
+        if (keys.columns().size() > 1 || key.getLayout() != Layout.LONG || lastRow < MIN_ASCENDING_ROW_COUNT) {
+            return false;
+        }
+        return IntStream.range(0, lastRow).allMatch(row -> key.getLong(row) <= key.getLong(row + 1));
     }
 }

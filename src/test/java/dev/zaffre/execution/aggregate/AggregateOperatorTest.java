@@ -86,6 +86,16 @@ final class AggregateOperatorTest {
     }
 
     @Test
+    void partialAggregationGrowsForBusyKeysAmongRareOnes() {
+        List<List<Object>> rows = LongStream.range(0, 80_000)
+                .mapToObj(row -> List.<Object>of(1009 * (row % 4 == 0 ? row % 100 : row), ""))
+                .toList();
+        try (OperatorHarness harness = new OperatorHarness(4096)) {
+            assertAggregated(harness.run(createSource(TYPES, rows), createAggregate(true)), rows);
+        }
+    }
+
+    @Test
     void aCombinerMergesStreamsOfDistinctKeys() {
         List<List<Object>> rows = createRows(120_000, 60_000, "");
         PlanNode.Aggregate combiner =
