@@ -9,11 +9,11 @@ import dev.zaffre.execution.expression.Predicate;
 import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +22,11 @@ final class JoinOutput {
     private final PlanNode.LookupJoin node;
     private final int[] cacheColumnIndexes;
     private final @Nullable Predicate residual;
-    private final BitSet residualInputs;
-    private final List<ScratchVector> decodedColumns;
+
+    /** These count the input's columns, then the lookup columns. */
+    private final List<Integer> residualIndexes;
+
+    private final List<Integer> outputIndexes;
     private final List<ScratchVector> residualColumns;
     private final List<ScratchVector> outputColumns;
     private int[] matchedRows = new int[0];
@@ -33,13 +36,19 @@ final class JoinOutput {
         this.node = node;
         cacheColumnIndexes =
                 node.lookupColumns().stream().mapToInt(cacheColumns::indexOf).toArray();
-        residual = node.residual() == null ? null : new Predicate(node.residual(), memory);
-        residualInputs = node.residual() == null ? new BitSet() : Expressions.findColumns(node.residual());
-        List<Type> lookupTypes = node.lookupColumns().stream().map(Column::type).toList();
-        List<Type> residualTypes = new ArrayList<>(node.input().getOutputTypes());
-        residualTypes.addAll(lookupTypes);
-        decodedColumns = ScratchVector.createAll(lookupTypes, memory);
-        residualColumns = ScratchVector.createAll(residualTypes, memory);
+        List<Type> types = new ArrayList<>(node.input().getOutputTypes());
+        outputIndexes = new ArrayList<>(node.probeOutputs());
+        node.lookupOutputs().forEach(index -> outputIndexes.add(types.size() + index));
+        node.lookupColumns().forEach(column -> types.add(column.type()));
+        Expression condition = node.residual();
+        residualIndexes = condition == null
+                ? List.of()
+                : Expressions.findColumns(condition).stream().boxed().toList();
+        residual = condition == null
+                ? null
+                : new Predicate(Expressions.remapColumns(condition, residualIndexes::indexOf), memory);
+        residualColumns =
+                ScratchVector.createAll(residualIndexes.stream().map(types::get).toList(), memory);
         outputColumns = ScratchVector.createAll(node.getOutputTypes(), memory);
     }
 
@@ -48,36 +57,37 @@ final class JoinOutput {
     Batch joinRows(Batch input, RowBlock rows) {
         int rowCount = input.rowCount();
         boolean isInner = node.joinType() == JoinType.INNER;
-        List<Vector> lookupColumns = decodeColumns(rows);
         int matchCount = isInner || residual != null ? selectFoundRows(rows) : rowCount;
         if (residual != null && matchCount > 0) {
             int foundCount = matchCount;
-            matchCount = applyResidual(residual, input, lookupColumns, foundCount);
+            matchCount = applyResidual(residual, input, rows, foundCount);
             if (!isInner && matchCount < foundCount) {
                 clearUnmatchedRows(rows, matchCount);
-                lookupColumns = decodeColumns(rows);
             }
         }
-        List<Vector> columns = new ArrayList<>();
-        for (int columnIndex : node.probeOutputs()) {
-            columns.add(input.getColumn(columnIndex));
-        }
-        for (int columnIndex : node.lookupOutputs()) {
-            columns.add(lookupColumns.get(columnIndex));
-        }
-        Batch output = new Batch(rowCount, columns, input.sourceId());
-        if (!isInner) {
-            return output;
-        }
-        return matchCount == 0 ? null : gatherMatches(output, matchCount);
+        int outputCount = isInner ? matchCount : rowCount;
+        return outputCount == 0 ? null : readMatches(input, rows, outputCount, outputIndexes, outputColumns);
     }
 
-    private List<Vector> decodeColumns(RowBlock rows) {
-        List<Vector> columns = new ArrayList<>();
-        for (int index = 0; index < cacheColumnIndexes.length; index++) {
-            columns.add(rows.decodeColumn(cacheColumnIndexes[index], decodedColumns.get(index)));
+    /** Returns {@code columnIndexes} of all rows if {@code count} is their number, or else of the matched rows. */
+    private Batch readMatches(
+            Batch input, RowBlock rows, int count, List<Integer> columnIndexes, List<ScratchVector> targets) {
+        boolean readsAll = count == input.rowCount();
+        List<Vector> columns = new ArrayList<>(columnIndexes.size());
+        for (int index : columnIndexes) {
+            ScratchVector target = targets.get(columns.size());
+            if (index < input.columns().size()) {
+                columns.add(
+                        readsAll ? input.getColumn(index) : target.gather(input.getColumn(index), matchedRows, count));
+            } else {
+                int cacheIndex = cacheColumnIndexes[index - input.columns().size()];
+                columns.add(
+                        readsAll
+                                ? rows.decodeColumn(cacheIndex, target)
+                                : rows.gatherColumn(cacheIndex, matchedRows, count, target));
+            }
         }
-        return columns;
+        return new Batch(count, columns, input.sourceId());
     }
 
     private int selectFoundRows(RowBlock rows) {
@@ -94,15 +104,8 @@ final class JoinOutput {
     }
 
     /** Narrows the matched rows. The residual sees found rows alone, so it raises no error for the others. */
-    private int applyResidual(Predicate predicate, Batch input, List<Vector> lookupColumns, int foundCount) {
-        List<Vector> columns = new ArrayList<>(input.columns());
-        columns.addAll(lookupColumns);
-        if (foundCount < input.rowCount()) {
-            residualInputs.stream()
-                    .forEach(index -> columns.set(
-                            index, residualColumns.get(index).gather(columns.get(index), matchedRows, foundCount)));
-        }
-        int count = predicate.select(new Batch(foundCount, columns));
+    private int applyResidual(Predicate predicate, Batch input, RowBlock rows, int foundCount) {
+        int count = predicate.select(readMatches(input, rows, foundCount, residualIndexes, residualColumns));
         int[] selectedIndexes = predicate.getRows();
         for (int index = 0; index < count; index++) {
             matchedRows[index] = matchedRows[selectedIndexes[index]];
@@ -119,16 +122,5 @@ final class JoinOutput {
                 rows.clearRow(row);
             }
         }
-    }
-
-    private Batch gatherMatches(Batch batch, int matchCount) {
-        if (matchCount == batch.rowCount()) {
-            return batch;
-        }
-        List<Vector> columns = new ArrayList<>();
-        for (int index = 0; index < outputColumns.size(); index++) {
-            columns.add(outputColumns.get(index).gather(batch.getColumn(index), matchedRows, matchCount));
-        }
-        return new Batch(matchCount, columns, batch.sourceId());
     }
 }

@@ -166,13 +166,16 @@ class BatchCodecTest {
         List<List<Object>> rows = IntStream.range(0, 12_000)
                 .mapToObj(row -> Collections.<Object>singletonList(row % 7 == 0 ? null : "brand_" + row % 4_000))
                 .toList();
-        Vector column = encodeDictionary(harness.createBatch(List.of(Type.VARCHAR), rows).getColumn(0), rows.size());
+        Vector column = encodeDictionary(
+                harness.createBatch(List.of(Type.VARCHAR), rows).getColumn(0), rows.size());
         Buffer frame = encode(new Batch(rows.size(), List.of(column)));
         Batch batch = new BatchDecoder(List.of(Type.VARCHAR), memory, memory).decode(frame);
 
         assertThat(readRows(batch)).isEqualTo(rows);
         assertThat(batch.getColumn(0).dictionary()).isNotNull();
-        assertThat(frame.size()).as("13 bits for a row and 3 bytes for an entry").isLessThan(12_000 / 8 * 13 + 4_000 * 3);
+        assertThat(frame.size())
+                .as("13 bits for a row and 3 bytes for an entry")
+                .isLessThan(12_000 / 8 * 13 + 4_000 * 3);
     }
 
     @Test

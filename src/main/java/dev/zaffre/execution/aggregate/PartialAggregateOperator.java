@@ -43,7 +43,8 @@ final class PartialAggregateOperator extends AggregateOperator {
             table = new GroupTable(format, SEED, context);
             policy.startTable();
         }
-        if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount(), format.selectKeys(batch))) || table.isFull(batch)) {
+        if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount(), format.selectKeys(batch)))
+                || table.isFull(batch)) {
             emitTable();
         } else if (table.tryAdd(batch)) {
             policy.addRows(batch.rowCount());

@@ -65,7 +65,7 @@ final class ReductionPolicy {
         previousHitRate = hitRate;
         double minHitRate = groupCount < MEDIUM_GROUP_COUNT ? MIN_MEDIUM_HIT_RATE : MIN_GROWTH_HIT_RATE;
         if (groupCount < (combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT)
-            || ((hitRate >= minHitRate || expectsRepeats) && (combinesStreams || !isAscending(nextKeys)))) {
+                || ((hitRate >= minHitRate || expectsRepeats) && (combinesStreams || !isAscending(nextKeys)))) {
             return true;
         }
         if (hitRate < MIN_GROUPING_HIT_RATE) {

@@ -68,7 +68,12 @@ public final class RowBlock {
 
     /** Returns one column, dictionary-encoded if all its strings have codes. Other strings point into this block. */
     public Vector decodeColumn(int columnIndex, ScratchVector output) {
-        return format.getField(columnIndex).decodeValues(this, output);
+        return format.getField(columnIndex).decodeValues(this, null, rowCount, output);
+    }
+
+    /** As {@link #decodeColumn}, for the first {@code count} of {@code selectedRows}. */
+    public Vector gatherColumn(int columnIndex, int[] selectedRows, int count, ScratchVector output) {
+        return format.getField(columnIndex).decodeValues(this, selectedRows, count, output);
     }
 
     int getRowSize() {

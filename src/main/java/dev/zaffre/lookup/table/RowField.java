@@ -41,26 +41,26 @@ record RowField(
         }
     }
 
-    /** Returns this column of every row. Strings point into the dictionary or into {@code source}. */
-    Vector decodeValues(RowBlock source, ScratchVector output) {
-        int count = source.getRowCount();
+    /** Returns this column of the first {@code count} of {@code rows}, or of all rows. Strings point into the dictionary or into {@code source}. */
+    Vector decodeValues(RowBlock source, int @Nullable [] rows, int count, ScratchVector output) {
         int offset = bitOffset / 8;
         int stride = source.getRowSize();
         long firstRow = source.getRowAddress(0);
         Buffer values = output.prepareValues(count);
         Buffer nullFlags = output.prepareNulls(count);
-        boolean hasNulls = decodeNulls(firstRow + presenceBit / 8, presenceBit % 8, stride, count, nullFlags.address());
+        boolean hasNulls =
+                decodeNulls(firstRow + presenceBit / 8, presenceBit % 8, stride, rows, count, nullFlags.address());
         Buffer nulls = hasNulls ? nullFlags : null;
         int width = getWidth(type);
         if (width > Integer.BYTES) {
             for (int wordOffset = 0; wordOffset < width; wordOffset += Long.BYTES) {
-                decodeWords(firstRow + offset + wordOffset, stride, count, values.address() + wordOffset, width);
+                decodeWords(firstRow + offset + wordOffset, stride, rows, count, values.address() + wordOffset, width);
             }
             return new Vector(type, values, nulls, null);
         }
         int spareBitCount = interner == null ? 0 : SPARE_BIT_COUNT;
         boolean hasNegatives = decodeInts(
-                firstRow + offset, stride, count, spareBitCount - bitOffset % 8, spareBitCount, values.address());
+                firstRow + offset, stride, rows, count, spareBitCount - bitOffset % 8, spareBitCount, values.address());
         if (interner != null && hasNegatives) {
             locateStrings(interner.getDictionary(), source.getHeap(), count, values);
             return new Vector(type, values, nulls, null);
@@ -116,15 +116,20 @@ record RowField(
         }
     }
 
+    private static int selectRow(int @Nullable [] rows, int index) {
+        return rows == null ? index : rows[index];
+    }
+
     private static void setBits(long address, int bits) {
         NativeMemory.setByte(address, (byte) (NativeMemory.getByte(address) | bits));
     }
 
     /** Returns whether any row is NULL. */
-    private static boolean decodeNulls(long source, int shift, int stride, int count, long target) {
+    private static boolean decodeNulls(
+            long source, int shift, int stride, int @Nullable [] rows, int count, long target) {
         int anyNull = 0;
         for (int row = 0; row < count; row++) {
-            int isNull = (~NativeMemory.getByte(source + (long) stride * row) >> shift) & 1;
+            int isNull = (~NativeMemory.getByte(source + (long) stride * selectRow(rows, row)) >> shift) & 1;
             NativeMemory.setByte(target + row, (byte) isNull);
             anyNull |= isNull;
         }
@@ -132,20 +137,23 @@ record RowField(
     }
 
     /** Returns whether any value is negative. */
-    private static boolean decodeInts(long source, int stride, int count, int leftShift, int rightShift, long target) {
+    private static boolean decodeInts(
+            long source, int stride, int @Nullable [] rows, int count, int leftShift, int rightShift, long target) {
         int allBits = 0;
         for (int row = 0; row < count; row++) {
-            int value = NativeMemory.getInt(source + (long) stride * row) << leftShift >> rightShift;
+            int value = NativeMemory.getInt(source + (long) stride * selectRow(rows, row)) << leftShift >> rightShift;
             NativeMemory.setLong(target + 8L * row, value);
             allBits |= value;
         }
         return allBits < 0;
     }
 
-    private static void decodeWords(long source, int stride, int count, long target, int targetStride) {
+    private static void decodeWords(
+            long source, int stride, int @Nullable [] rows, int count, long target, int targetStride) {
         for (int row = 0; row < count; row++) {
             NativeMemory.setLong(
-                    target + (long) targetStride * row, NativeMemory.getLong(source + (long) stride * row));
+                    target + (long) targetStride * row,
+                    NativeMemory.getLong(source + (long) stride * selectRow(rows, row)));
         }
     }
 
