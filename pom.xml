@@ -310,6 +310,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <!-- Many tests wait for a timeout, so two processes are faster on two cores too. -->
+          <forkCount>2</forkCount>
         </configuration>
       </plugin>
       <plugin>
@@ -317,6 +319,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <environmentVariables>
+            <!-- The optimizing compiler would take a third of the CPU time of the short-lived nodes and commands. -->
+            <ZAFFRE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</ZAFFRE_JAVA_OPTIONS>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>

@@ -1,6 +1,7 @@
 package dev.zaffre.cli;
 
 import static dev.zaffre.testing.ZaffreCommand.run;
+import static dev.zaffre.testing.ZaffreCommand.runWithEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.bench.data.DatasetGenerator;
@@ -9,6 +10,7 @@ import dev.zaffre.bench.data.Shard;
 import dev.zaffre.bench.history.History;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +31,9 @@ class FaultsCommandIT {
     @Test
     void theGuaranteesHoldWhileWorkersFail() throws Exception {
         new DatasetGenerator(new DatasetSpec(1, 600_000, 5000, 10_000), Shard.WHOLE).generate(dataDirectory, 2);
-        run(
+        // These nodes keep the product's JVM options.
+        runWithEnvironment(
+                        Map.of("ZAFFRE_JAVA_OPTIONS", ""),
                         "cluster",
                         "start",
                         "--data=" + dataDirectory,

@@ -18,7 +18,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -32,8 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Changes the tables, the workers and the disks of one cluster of processes while queries run. */
 class ClusterChangeIT {
     private static final Versions REPLACED = new Versions(2, 2);
-    /** The optimizing compiler would take half of the CPU time of these short-lived processes. */
-    private static final Map<String, String> ENVIRONMENT = Map.of("ZAFFRE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1");
 
     @TempDir
     Path root;
@@ -173,10 +170,8 @@ class ClusterChangeIT {
     }
 
     private ZaffreCommand run(Object... arguments) throws IOException, InterruptedException {
-        return ZaffreCommand.runWithEnvironment(
-                ENVIRONMENT,
-                Stream.concat(Stream.of(arguments), Stream.of("--state-dir=" + root.resolve("state")))
-                        .toArray());
+        return ZaffreCommand.run(Stream.concat(Stream.of(arguments), Stream.of("--state-dir=" + root.resolve("state")))
+                .toArray());
     }
 
     private ClusterState readState() throws IOException {
