@@ -11,6 +11,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.Coordinator;
 import dev.zaffre.simulator.LookupSimulator;
 import dev.zaffre.worker.Worker;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -82,6 +83,14 @@ abstract class NodeCommand implements Callable<Integer> {
                 secret.readSecret(),
                 coordinators,
                 settings.parseConfiguration());
+        try (Closeable _ = NodeDirectoryLock.lockDirectory(directory, id)) {
+            runUntilDrained(options);
+        }
+        System.out.println(id + " is drained and exits");
+        return ExitCode.OK;
+    }
+
+    private void runUntilDrained(NodeOptions options) throws IOException, InterruptedException {
         // The codecs extract their native libraries there, and a killed process cannot delete them.
         System.setProperty(
                 "aircompressor.tmpdir",
@@ -93,8 +102,6 @@ abstract class NodeCommand implements Callable<Integer> {
             drains.add(runNode(nodeOptions));
         }
         drains.forEach(CompletableFuture::join);
-        System.out.println(id + " is drained and exits");
-        return ExitCode.OK;
     }
 
     /** Returns the options of each node of this process. */

@@ -59,7 +59,9 @@ class ClusterCommandIT {
         assertThat(startCluster("customer_id").errorOutput()).contains("already running");
 
         NodeEntry oldWorker = readFirstWorker();
+        assertThat(runWorkerIn(oldWorker, "worker-0").errorOutput()).contains("Another process already runs worker-0");
         sendSignal("KILL", oldWorker);
+        assertThat(runWorkerIn(oldWorker, "worker0").errorOutput()).contains("belongs to node worker-0");
         assertThat(Path.of(oldWorker.directory(), "native-libraries")).isNotEmptyDirectory();
         Files.move(Path.of(oldWorker.directory()), stateDirectory.resolve("lost-disk"));
         assertThat(runCluster("status").output()).containsPattern("worker-0 +\\| stopped");
@@ -88,11 +90,10 @@ class ClusterCommandIT {
                 .contains("lookup-simulator-0 failed to start", "missing_column")
                 .doesNotContain("\tat ");
         assertAllStopped();
+        assertStopSparesAProcessThatReusedANodesPid();
     }
 
-    @Test
-    void stopSparesAProcessThatReusedANodesPid() throws Exception {
-        startCluster("missing_column");
+    private void assertStopSparesAProcessThatReusedANodesPid() throws Exception {
         Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();
         try {
             Path file = stateDirectory.resolve("cluster.json");
@@ -119,6 +120,10 @@ class ClusterCommandIT {
                 "--port=0",
                 "--workers=2",
                 "--lookup-table=customer_profile:" + keyColumn);
+    }
+
+    private static ZaffreCommand runWorkerIn(NodeEntry owner, String id) throws Exception {
+        return run("worker", "--id", id, "--directory", owner.directory());
     }
 
     private ZaffreCommand runCluster(String command) throws Exception {

@@ -78,6 +78,12 @@ class RetailClusterIT {
         assertThat(command.errorOutput()).contains("'127.0.0.1 wroker'");
     }
 
+    @Test
+    void anInvalidSettingFailsStartAndLoadAtOnce() throws Exception {
+        assertThat(runStep("--set", "a.b=1", "start").errorOutput()).contains("Unknown configuration key 'a.b'");
+        assertThat(runStep("load").errorOutput()).contains("coordinator-0 is not running");
+    }
+
     private void killNode(String nodeId) throws IOException {
         long pid = Long.parseLong(
                 Files.readString(directory.resolve(nodeId).resolve("pid")).strip());

@@ -45,7 +45,7 @@ class TableCommandIT {
         assertThat(runSql("SELECT sum(x) FROM t").assertSuccess()).contains("5050");
         assertThat(ZaffreCommand.run("table", "list", getStateOption()).assertSuccess())
                 .containsPattern("(?m)^u .* 101 .* 2 of 2$")
-                .doesNotContainPattern("(?m)^bad");
+                .doesNotContainPattern("(?m)^(bad|state)");
     }
 
     private ZaffreCommand startCluster() throws IOException, InterruptedException {
@@ -63,11 +63,11 @@ class TableCommandIT {
     }
 
     private ZaffreCommand runSql(String sql) throws IOException, InterruptedException {
-        ClusterState cluster = ClusterState.read(root.resolve("state"));
+        ClusterState cluster = ClusterState.read(root.resolve("data/state"));
         return ZaffreCommand.run("sql", "--url", cluster.getCoordinatorUrls().getFirst(), "--execute", sql);
     }
 
     private String getStateOption() {
-        return "--state-dir=" + root.resolve("state");
+        return "--state-dir=" + root.resolve("data/state");
     }
 }

@@ -196,22 +196,25 @@ public final class LocalCluster {
                 .toList();
     }
 
-    private static List<String> importTables(ClusterState cluster) throws IOException {
+    private List<String> importTables(ClusterState cluster) throws IOException {
         Map<String, Path> workerDirectories = new LinkedHashMap<>();
         cluster.getNodes(Role.WORKER).forEach(node -> workerDirectories.put(node.id(), Path.of(node.directory())));
         List<Path> coordinatorDirectories = cluster.getNodes(Role.COORDINATOR).stream()
                 .map(node -> Path.of(node.directory()))
                 .toList();
         ClusterOptions options = cluster.options();
-        Set<String> lookupTableNames = options.lookupTables().stream()
+        Set<String> skippedNames = options.lookupTables().stream()
                 .map(table -> table.split(":", 2)[0])
                 .collect(Collectors.toCollection(HashSet::new));
         new Configuration(options.settings())
                 .get(LookupSettings.REDIS_FILE)
                 .map(RedisConfiguration::read)
-                .ifPresent(redis -> redis.tables().forEach(table -> lookupTableNames.add(table.name())));
+                .ifPresent(redis -> redis.tables().forEach(table -> skippedNames.add(table.name())));
+        if (Path.of(options.dataDirectory()).equals(stateDirectory.getParent())) {
+            skippedNames.add(stateDirectory.getFileName().toString());
+        }
         return new LocalImport(workerDirectories, coordinatorDirectories, options.replicaCount())
-                .importTables(Path.of(options.dataDirectory()), lookupTableNames);
+                .importTables(Path.of(options.dataDirectory()), skippedNames);
     }
 
     /** A restarted coordinator must not wait for workers that are down. */

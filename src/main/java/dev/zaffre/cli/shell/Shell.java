@@ -2,6 +2,7 @@ package dev.zaffre.cli.shell;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -130,7 +131,8 @@ public final class Shell {
                 exportResult(statement, exportFile);
             }
         } catch (ZaffreException e) {
-            reportError(e.getCode() + ": " + statement.locateError(e.getMessage()));
+            String hint = e.getCode() == ErrorCode.UNAUTHENTICATED ? " (use --token-file or ZAFFRE_TOKEN)" : "";
+            reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
         }
     }
 

@@ -38,6 +38,7 @@ class ShellTest {
         case "empty", "SHOW TABLES", "DESCRIBE \"a b\"" -> new Result(COLUMNS, List.of());
         case "controls" -> new Result(COLUMNS, List.of(List.of(1, "\033[2J\r\n\t\u009b" + (char) 0x202e + "$")));
         case "located here" -> throw new ZaffreException(ErrorCode.INVALID_SQL, "At line 1, column 9: Unknown name");
+        case "private" -> throw new ZaffreException(ErrorCode.UNAUTHENTICATED, "No token");
         default -> throw new ZaffreException(ErrorCode.INVALID_SQL, "Cannot parse " + sql);
     });
 
@@ -136,6 +137,13 @@ class ShellTest {
         assertThat(Json.TEXT.readValue(jsonFile.toFile(), Result.class)).isEqualTo(new Result(COLUMNS, ROWS));
         assertThat(errorOutput.toString()).contains("a.parquet; expected a .csv or .json file");
         assertThat(parquetFile).doesNotExist();
+    }
+
+    @Test
+    void anAuthenticationErrorNamesTheOption() throws IOException {
+        runScript(OutputFormat.TABLE, "private");
+
+        assertThat(errorOutput.toString()).contains("No token", "--token-file");
     }
 
     private boolean runScript(OutputFormat format, String script) throws IOException {
