@@ -3,7 +3,6 @@ package dev.zaffre.execution.aggregate;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Vector;
-import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
@@ -29,7 +28,6 @@ final class DirectIndex {
 
     private final MemoryContext memory;
     private final Runnable beforeClear;
-    private long[] indexes = {};
     private KeyRange[] ranges;
 
     /** Present for each key whose range was too large. */
@@ -52,16 +50,16 @@ final class DirectIndex {
         Arrays.fill(ranges, KeyRange.EMPTY);
     }
 
-    /** Computes the slot of each row, and returns whether every row has one. */
-    boolean prepare(Batch keys) {
+    /** Stores the slot of each row in {@code indexes}, and returns whether every row has one. */
+    boolean prepare(Batch keys, long[] indexes) {
         rowCountSinceRebuild += keys.rowCount();
         if (rowCountSinceRebuild <= 0 || !hasSupportedEncodings(keys)) {
             return false;
         }
         Batch denseKeys = encodeSparseKeys(keys);
         return denseKeys != null
-                && ((slots.size() > 0 && computeIndexes(denseKeys))
-                        || (rebuild(denseKeys) && computeIndexes(denseKeys)));
+                && ((slots.size() > 0 && computeIndexes(denseKeys, indexes))
+                        || (rebuild(denseKeys) && computeIndexes(denseKeys, indexes)));
     }
 
     /**
@@ -70,9 +68,8 @@ final class DirectIndex {
      *
      * @return the number of missed rows
      */
-    int findEntries(int rowCount, int[] entries, int[] missedRows) {
+    int findEntries(long[] slotIndexes, int rowCount, int[] entries, int[] missedRows) {
         Buffer table = slots;
-        long[] slotIndexes = indexes;
         int missCount = 0;
         for (int row = 0; row < rowCount; row++) {
             int slot = table.getInt(slotIndexes[row]);
@@ -130,8 +127,7 @@ final class DirectIndex {
         return new Batch(keys.rowCount(), columns);
     }
 
-    private boolean computeIndexes(Batch keys) {
-        indexes = ScratchArrays.ensureLength(indexes, keys.rowCount());
+    private boolean computeIndexes(Batch keys, long[] indexes) {
         Arrays.fill(indexes, 0, keys.rowCount(), 0);
         for (int keyIndex = 0; keyIndex < ranges.length; keyIndex++) {
             if (!ranges[keyIndex].appendOrdinals(keys.getColumn(keyIndex), keys.rowCount(), indexes)) {

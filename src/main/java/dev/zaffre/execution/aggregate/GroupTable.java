@@ -8,7 +8,6 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.execution.rows.RowPages;
 import dev.zaffre.execution.rows.RowPrefetcher;
-import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.execution.spill.SpillFile;
 import dev.zaffre.execution.spill.SpillableOutput;
 import dev.zaffre.memory.MemoryContext;
@@ -38,15 +37,10 @@ final class GroupTable implements AutoCloseable {
     private final RowPrefetcher prefetcher = new RowPrefetcher();
     private final int[] keyIndexes;
     private final List<ScratchVector> missedKeys;
-    private long[] groups = {};
-    private long[] missedGroups = {};
-    private long[] hashes = {};
-    private int[] entries = {};
-    private int[] missedRows = {};
-    private int[] newRows = {};
-    private int[] foundRows = {};
-    private long[] foundGroups = {};
     private final BitSet mismatches = new BitSet();
+
+    /** Set by each call from outside, because a task moves between threads. */
+    private GroupScratch scratch;
 
     /** Absent from the first batch on that the direct index has entries for, but that it cannot add. */
     private @Nullable PendingTotals pendingTotals;
@@ -56,6 +50,7 @@ final class GroupTable implements AutoCloseable {
         this.format = format;
         this.seed = seed;
         batchSize = context.getBatchSize();
+        scratch = GroupScratch.getForThread(batchSize);
         memory = context.getMemory().createChild();
         rows = new GroupRows(format.getRowSize(), memory);
         stringPages = new RowPages(memory);
@@ -89,25 +84,22 @@ final class GroupTable implements AutoCloseable {
 
     /** Adds a batch, or does a part of growing the index and returns false; then call it again with the same batch. */
     boolean tryAdd(Batch batch) {
+        scratch = GroupScratch.getForThread(batchSize);
         if (keyIndexes.length == 0) {
-            if (groups.length < batch.rowCount()) {
-                groups = ScratchArrays.ensureLength(groups, batch.rowCount());
-                Arrays.fill(groups, rows.getAddress(0));
-            }
-            format.accumulateInSingleGroup(batch, groups, stringPages);
+            Arrays.fill(scratch.groups, 0, batch.rowCount(), rows.getAddress(0));
+            format.accumulateInSingleGroup(batch, scratch.groups, stringPages);
             return true;
         }
         if (!hashIndex.reserve(batch.rowCount())) {
             return false;
         }
         Batch keys = format.selectKeys(batch);
-        if (directIndex.prepare(keys)) {
+        if (directIndex.prepare(keys, scratch.slotIndexes)) {
             findEntries(keys);
             addToEntries(batch);
         } else {
-            groups = ScratchArrays.ensureLength(groups, batch.rowCount());
-            findGroupsByHash(keys, groups);
-            format.accumulate(batch, groups, stringPages);
+            findGroupsByHash(keys, scratch.groups);
+            format.accumulate(batch, scratch.groups, stringPages);
         }
         return true;
     }
@@ -134,6 +126,7 @@ final class GroupTable implements AutoCloseable {
     }
 
     private RowCursor createCursor(GroupIterator iterator, boolean isRandomOrder) {
+        scratch = GroupScratch.getForThread(batchSize);
         flushTotals();
         return new RowCursor() {
             @Override
@@ -143,48 +136,45 @@ final class GroupTable implements AutoCloseable {
 
             @Override
             public Batch read(List<ScratchVector> columns, int maxRowCount) {
-                groups = ScratchArrays.ensureLength(groups, Math.min(maxRowCount, getGroupCount()));
-                int count = iterator.next(groups, maxRowCount);
+                scratch = GroupScratch.getForThread(batchSize);
+                int count = iterator.next(scratch.groups, maxRowCount);
                 if (isRandomOrder && needsPrefetch()) {
-                    prefetchGroups(groups, count);
+                    prefetchGroups(scratch.groups, count);
                 }
-                return format.read(groups, count, columns);
+                return format.read(scratch.groups, count, columns);
             }
         };
     }
 
     private void findEntries(Batch keys) {
-        entries = ScratchArrays.ensureLength(entries, keys.rowCount());
-        missedRows = ScratchArrays.ensureLength(missedRows, keys.rowCount());
-        int missCount = directIndex.findEntries(keys.rowCount(), entries, missedRows);
+        int missCount =
+                directIndex.findEntries(scratch.slotIndexes, keys.rowCount(), scratch.entries, scratch.missedRows);
         if (missCount == 0) {
             return;
         }
         List<Vector> columns = new ArrayList<>(keyIndexes.length);
         for (int keyIndex : keyIndexes) {
-            columns.add(missedKeys.get(keyIndex).gather(keys.getColumn(keyIndex), missedRows, missCount));
+            columns.add(missedKeys.get(keyIndex).gather(keys.getColumn(keyIndex), scratch.missedRows, missCount));
         }
-        missedGroups = ScratchArrays.ensureLength(missedGroups, missCount);
-        findGroupsByHash(new Batch(missCount, columns), missedGroups);
-        directIndex.addGroups(missedGroups, missCount);
+        findGroupsByHash(new Batch(missCount, columns), scratch.missedGroups);
+        directIndex.addGroups(scratch.missedGroups, missCount);
     }
 
     private void addToEntries(Batch batch) {
-        if (pendingTotals != null && pendingTotals.tryAdd(batch, entries, directIndex.getEntryCount())) {
+        if (pendingTotals != null && pendingTotals.tryAdd(batch, scratch.entries, directIndex.getEntryCount())) {
             return;
         }
         flushTotals();
         pendingTotals = null;
-        groups = ScratchArrays.ensureLength(groups, batch.rowCount());
         for (int row = 0; row < batch.rowCount(); row++) {
-            groups[row] = directIndex.getGroup(entries[row]);
+            scratch.groups[row] = directIndex.getGroup(scratch.entries[row]);
         }
-        format.accumulate(batch, groups, stringPages);
+        format.accumulate(batch, scratch.groups, stringPages);
     }
 
     private void flushTotals() {
         if (pendingTotals != null) {
-            pendingTotals.flushTotals(directIndex, missedGroups);
+            pendingTotals.flushTotals(directIndex, scratch.missedGroups);
         }
     }
 
@@ -193,12 +183,9 @@ final class GroupTable implements AutoCloseable {
         for (int keyIndex : keyIndexes) {
             format.getKeyColumns().get(keyIndex).setInput(keys.getColumn(keyIndex), rowCount, rows);
         }
-        hashes = ScratchArrays.ensureLength(hashes, rowCount);
-        newRows = ScratchArrays.ensureLength(newRows, rowCount);
-        foundRows = ScratchArrays.ensureLength(foundRows, rowCount);
-        Hashing.hashRows(keys, keyIndexes, seed, hashes);
+        Hashing.hashRows(keys, keyIndexes, seed, scratch.hashes);
         if (needsPrefetch()) {
-            hashIndex.prefetch(hashes, rowCount, target);
+            hashIndex.prefetch(scratch.hashes, rowCount, target);
         }
         probe(0, rowCount, 0, target);
         for (int row = mismatches.nextSetBit(0); row >= 0; row = mismatches.nextSetBit(row)) {
@@ -211,20 +198,20 @@ final class GroupTable implements AutoCloseable {
 
     /** Also marks the rows whose group has the right tag but another key. */
     private void probe(int start, int end, int skippedCount, long[] target) {
-        int newCount = hashIndex.probe(hashes, start, end, skippedCount, target, newRows, foundRows);
+        int newCount =
+                hashIndex.probe(scratch.hashes, start, end, skippedCount, target, scratch.newRows, scratch.foundRows);
         for (KeyColumn keyColumn : format.getKeyColumns()) {
-            keyColumn.store(newRows, newCount, target, stringPages);
+            keyColumn.store(scratch.newRows, newCount, target, stringPages);
         }
         int foundCount = end - start - newCount;
         if (needsPrefetch()) {
-            foundGroups = ScratchArrays.ensureLength(foundGroups, foundCount);
             for (int index = 0; index < foundCount; index++) {
-                foundGroups[index] = target[foundRows[index]];
+                scratch.foundGroups[index] = target[scratch.foundRows[index]];
             }
-            prefetchGroups(foundGroups, foundCount);
+            prefetchGroups(scratch.foundGroups, foundCount);
         }
         for (KeyColumn keyColumn : format.getKeyColumns()) {
-            keyColumn.markMismatches(foundRows, foundCount, target, mismatches);
+            keyColumn.markMismatches(scratch.foundRows, foundCount, target, mismatches);
         }
     }
 
