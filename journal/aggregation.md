@@ -72,3 +72,27 @@ Load average 32 to 35.
 
 Both targets are missed. The best run of 20,000 groups, at load 9, had a median of 6.9 ns. Flat string keys miss three
 times for each row (index, row, bytes); storing short strings in the row is the next thing to try.
+
+## Second round: millions of groups
+
+Three workers with two threads each, on `host`, at load averages of 40 to 130. CPU ms of all workers, the median of three
+alternating runs. The "after" build also has the new [frames](frame-encoding.md) and `Unsafe` accessors.
+
+| query | before | after |
+| --- | --- | --- |
+| `distinct_by_store` | 2,757 | 2,329 |
+| `string_key` | 2,789 | 2,100 |
+| `two_distincts`, mostly through a new plan | 4,161 | 1,895 |
+
+| change | gain by itself | kept |
+| --- | --- | --- |
+| A cache line of the index has a word of fingerprints, so that a search has no unpredictable branch. Rows are cleared in blocks, and new groups are not verified | `distinct_by_store` 2,959 to 2,414 and `two_distincts` 3,888 to 3,357, one run each. A2's partial aggregation: 54 to 45 ms | yes |
+| A top-N whose first key has many ties filters by its second prefix word | About 10% of `string_key`'s profile; with the previous change, 3,147 to 2,471 | yes |
+| A lookup join decodes a column only for the rows that need it | A2: 617 to 555, four alternating runs | yes |
+| Scratch arrays follow the batches that arrive, and those of group tables belong to the thread | Heap for D2's partial aggregation: 198 to 114 KB, and then to 16 KB | yes |
+| A read-only search before a separate pass of inserts, in blocks of 256 to 4,096 rows, so that no store address waits for a load | 43 to 51 ms against 47 to 50 ms | no |
+| A branch-free scan of a prefetched lookup bucket | A2: it lost the gain of the late decoding | no |
+| Calling a key ascending only if it rose throughout the table's input | Not measured. One split out of order would have let the table grow without end | no |
+
+The profile is now flat: no method has 10%, and the largest are the loads of the index and of the rows. Passing rows through
+up to a hit rate of 20% would be faster on one host, but one busy key could then send a fifth of a cluster's rows to one reducer.
