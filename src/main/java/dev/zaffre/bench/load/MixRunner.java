@@ -108,11 +108,15 @@ public final class MixRunner<R> {
         threads.arriveAndAwaitAdvance();
     }
 
-    /** A query counts if it arrived after the warm-up. Exports are few and long, so one counts if it was open then. */
+    /**
+     * A query counts if it arrived after the warm-up. An export, or an analyst's query in {@code saturation}, counts if it
+     * was open then, so that the completions are those of the measured period.
+     */
     public boolean isMeasured(QueryRecord record) {
         boolean isExport =
                 record.className().equals(SLOW_EXPORT) || record.className().equals(FAST_EXPORT);
-        long nanos = isExport ? record.endNanos() : record.arrivalNanos();
+        boolean isSaturatingAnalyst = options.mix() == Mix.SATURATION && record.className().equals(ANALYST);
+        long nanos = isExport || isSaturatingAnalyst ? record.endNanos() : record.arrivalNanos();
         return !new Deadline(nanos).isBefore(measurementStart);
     }
 

@@ -111,6 +111,10 @@ final class QueryRun implements ClientRun<QueryRecord> {
         if (plan.ending() != Ending.DEADLINE) {
             throw new ZaffreException(ErrorCode.QUERY_TIMEOUT, "The client's timeout passed");
         }
+        if (Double.isNaN(firstPageMillis)) {
+            // A lower bound. Without it, a starved query would be absent from the first-page times.
+            firstPageMillis = arrival.getElapsedMillis();
+        }
     }
 
     /** Returns whether the query stopped running before {@code limit}. */
