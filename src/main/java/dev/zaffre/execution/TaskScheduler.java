@@ -27,7 +27,9 @@ public final class TaskScheduler implements AutoCloseable {
     private static final int[] LEVEL_WEIGHTS = {256, 96, 12, 8, 8, 2, 256};
 
     /** The share of the threads' time that interactive tasks may use at their level's full weight. */
-    private static final double INTERACTIVE_SHARE = 0.5;
+    private static final double INTERACTIVE_SHARE = 0.3;
+    /** The least budget. On one core, a slice's time includes that of the network thread, which preempts it. */
+    private static final double MIN_INTERACTIVE_CORE_COUNT = 0.5;
     /** For each thread, the time beyond that share that a burst of interactive tasks may use. */
     private static final long INTERACTIVE_BURST_NANOS = 1_000_000_000;
     /** How many times more a level is charged for time beyond the budget. */
@@ -66,7 +68,7 @@ public final class TaskScheduler implements AutoCloseable {
 
     public TaskScheduler(int threadCount) {
         interactiveBudget = new CpuBudget(
-                threadCount * INTERACTIVE_SHARE, threadCount * INTERACTIVE_BURST_NANOS, System.nanoTime());
+                Math.max(MIN_INTERACTIVE_CORE_COUNT, threadCount * INTERACTIVE_SHARE), threadCount * INTERACTIVE_BURST_NANOS, System.nanoTime());
         for (int weight : LEVEL_WEIGHTS) {
             levels.add(new Level(weight));
         }
