@@ -68,7 +68,9 @@ public final class TaskScheduler implements AutoCloseable {
 
     public TaskScheduler(int threadCount) {
         interactiveBudget = new CpuBudget(
-                Math.max(MIN_INTERACTIVE_CORE_COUNT, threadCount * INTERACTIVE_SHARE), threadCount * INTERACTIVE_BURST_NANOS, System.nanoTime());
+                Math.max(MIN_INTERACTIVE_CORE_COUNT, threadCount * INTERACTIVE_SHARE),
+                threadCount * INTERACTIVE_BURST_NANOS,
+                System.nanoTime());
         for (int weight : LEVEL_WEIGHTS) {
             levels.add(new Level(weight));
         }

@@ -213,6 +213,20 @@ class BenchmarkTest {
         }
     }
 
+    @Test
+    void anAnalystThatWaitsSinceTheWarmUpCountsWithItsWaitingTime() throws InterruptedException {
+        coordinator.fetchFaults.addAll(Collections.nCopies(1_000_000, FetchFault.NOT_READY));
+        Duration period = Duration.ofMillis(500);
+
+        Report report = benchmark.runMix(
+                new MixOptions(Mix.SATURATION, period, period, 1, 4, 0.001, period, period, period, 0));
+
+        ClassReport analysts = report.classes().getFirst();
+        assertThat(analysts.name()).isEqualTo("analyst");
+        assertThat(analysts.closedEarly()).isOne();
+        assertThat(analysts.firstPageMs().max()).isPositive();
+    }
+
     private Report runExport(QueryKind kind) throws InterruptedException {
         return benchmark.runExport(
                 kind, 3000, ExportClient.FAST.createPlan(PageFormat.ARROW, 1000, 1), ONE_CHECKED_RUN);

@@ -115,7 +115,8 @@ public final class MixRunner<R> {
     public boolean isMeasured(QueryRecord record) {
         boolean isExport =
                 record.className().equals(SLOW_EXPORT) || record.className().equals(FAST_EXPORT);
-        boolean isSaturatingAnalyst = options.mix() == Mix.SATURATION && record.className().equals(ANALYST);
+        boolean isSaturatingAnalyst =
+                options.mix() == Mix.SATURATION && record.className().equals(ANALYST);
         long nanos = isExport || isSaturatingAnalyst ? record.endNanos() : record.arrivalNanos();
         return !new Deadline(nanos).isBefore(measurementStart);
     }
