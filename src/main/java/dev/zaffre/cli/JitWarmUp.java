@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 
 /**
  * Loads and compiles the engine before a node joins its cluster, by running queries on a private cluster inside this
@@ -30,6 +31,8 @@ final class JitWarmUp {
     private static final Map<String, String> SETTINGS = Map.of(
             "node.cpu_count", "2",
             "node.memory", "1GB",
+            // Smaller than the data, because a new node's first queries miss every cache.
+            "worker.cache_limit", "4MB",
             "lookup_simulator.latency", "0",
             "exchange.rows_per_task", "20000");
 
@@ -45,41 +48,51 @@ final class JitWarmUp {
     /** Runs for about {@code duration} in {@code directory}, which it replaces and then deletes. */
     static void run(Path directory, Duration duration) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + duration.toNanos();
+        runWhile(directory, _ -> System.nanoTime() - deadlineNanos < 0);
+    }
+
+    /** Runs while {@code shouldContinue} accepts the number of queries that have succeeded. */
+    static void runWhile(Path directory, IntPredicate shouldContinue) throws IOException, InterruptedException {
         // The private nodes would log as if they were this one.
         PrintStream log = System.err;
         System.setErr(new PrintStream(OutputStream.nullOutputStream()));
         try {
             Directories.deleteTree(directory);
-            runCluster(directory, deadlineNanos);
+            runCluster(directory, shouldContinue);
         } finally {
             System.setErr(log);
             Directories.deleteTree(directory);
         }
     }
 
-    private static void runCluster(Path directory, long deadlineNanos) throws IOException, InterruptedException {
+    private static void runCluster(Path directory, IntPredicate shouldContinue)
+            throws IOException, InterruptedException {
         Path dataDirectory = directory.resolve("data");
         WarmUpDataset.write(dataDirectory);
         try (EmbeddedCluster cluster =
                 new EmbeddedCluster(directory, UUID.randomUUID().toString(), SETTINGS)) {
             cluster.startNodes(dataDirectory, 1, List.of(WarmUpDataset.LOOKUP_TABLE + ":" + WarmUpDataset.LOOKUP_KEY));
             try (ZaffreClient client = cluster.createClient()) {
-                for (int index = 0; System.nanoTime() - deadlineNanos < 0; index++) {
-                    runQuery(client, index);
+                int index = 0;
+                while (shouldContinue.test(index)) {
+                    index += tryRunQuery(client, index) ? 1 : 0;
                 }
             }
         }
     }
 
-    private static void runQuery(ZaffreClient client, int index) throws IOException, InterruptedException {
+    private static boolean tryRunQuery(ZaffreClient client, int index) throws IOException, InterruptedException {
         String template = WarmUpDataset.QUERIES.get(index % WarmUpDataset.QUERIES.size());
-        try (Query query = client.submit(QueryRequest.of(template.replace("#", Integer.toString(index % 10))))) {
+        try (Query query = client.submit(
+                QueryRequest.of(template.replace("#", Integer.toString(index / WarmUpDataset.QUERIES.size() % 10))))) {
             query.fetchPage(FetchRequest.of(0, 1_000), new DiscardingDecoder(PageFormat.JSON));
             query.fetchPage(FetchRequest.of(0, 1_000), new DiscardingDecoder(PageFormat.CSV));
             query.fetchPage(FetchRequest.of(0, 200_000), new DiscardingDecoder(PageFormat.ARROW));
+            return true;
         } catch (ZaffreException _) {
             // The private cluster is still starting.
             Thread.sleep(RETRY_DELAY);
+            return false;
         }
     }
 }

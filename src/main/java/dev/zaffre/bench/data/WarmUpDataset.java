@@ -32,7 +32,12 @@ public final class WarmUpDataset {
             "SELECT f.id, f.moment, f.code, d.name, d.kind, r.kind, f.price FROM fact f JOIN dimension d ON f.reference = d.id"
                     + " LEFT JOIN remote r ON f.other = r.id WHERE f.code >= # ORDER BY f.price DESC, f.id",
             "SELECT f.id, d.name FROM fact f JOIN (SELECT id, name FROM dimension WHERE code + 1 > # LIMIT 100000) d"
-                    + " ON f.reference = d.id");
+                    + " ON f.reference = d.id",
+            "SELECT sum(id), max(reference), max(other), sum(code), sum(price), max(moment), count(kind) FROM fact",
+            "SELECT d.kind, sum(d.price), count(d.name) FROM fact f JOIN dimension d ON f.reference = d.id"
+                    + " WHERE f.day = DATE '1970-01-1#' AND f.id <> 1009 * 7000# AND f.price > # AND d.code < 1# GROUP BY 1",
+            "SELECT f.id, d.name, r.kind FROM fact f JOIN dimension d ON f.reference = d.id LEFT JOIN remote r ON f.other = r.id"
+                    + " WHERE f.day = DATE '1970-01-1#' AND d.kind = 'kind #' ORDER BY f.moment DESC, f.id LIMIT 100");
 
     private static final int FACT_ROW_COUNT = 120_000;
     private static final int KEY_COUNT = 70_000;

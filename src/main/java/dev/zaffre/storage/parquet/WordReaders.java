@@ -15,7 +15,6 @@ import io.trino.parquet.reader.decoders.ValueDecoder;
 import io.trino.parquet.reader.decoders.ValueDecoders;
 import io.trino.parquet.reader.flat.BinaryBuffer;
 import io.trino.spi.type.VarbinaryType;
-import jdk.incubator.vector.VectorShape;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -23,8 +22,11 @@ import org.apache.parquet.schema.Types;
 
 /** Creates the readers of one column's pages: a value decoder of trino-parquet, followed by a conversion to words. */
 final class WordReaders {
-    /** The SIMD decoders of trino-parquet need 256-bit registers. */
-    static final boolean VECTORIZED = VectorShape.preferredShape().vectorBitSize() >= 256;
+    /**
+     * The SIMD decoders of trino-parquet save 3% of a scan without the column cache, but the one of each bit width is very
+     * slow until it is fully compiled. They would pay with ahead-of-time code; journal/cold-start.md.
+     */
+    static final boolean VECTORIZED = false;
 
     private static final long JULIAN_EPOCH_DAY = 2_440_588;
     private static final long MICROS_PER_DAY = 86_400_000_000L;
