@@ -9,6 +9,7 @@ SELECT id FROM facts WHERE sold_on >= '2024-03-01' AND sold_at < '2025-01-01'::d
 SELECT id FROM facts WHERE note LIKE '%!%%!_%' ESCAPE '!' OR note LIKE label || '_';
 SELECT ID, "label" FROM Items WHERE x_double > 1e308 OR x_big IN (9223372036854775807, -9223372036854775808);
 
+SELECT regexp_replace(id || 'é-A', '(\d)(x)?|a', '[\1\2\\]', 'gi'), regexp_replace(nullif(id % 30, 3)::text, '1', '') FROM orders;
 -- error: ARITHMETIC_ERROR
 SELECT 1 / id FROM items;
 -- error: ARITHMETIC_ERROR

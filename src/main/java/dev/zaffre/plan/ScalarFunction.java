@@ -105,6 +105,8 @@ public enum ScalarFunction {
     CHR,
     /** (string, pattern literal): whether the pattern matches anywhere. */
     REGEXP_LIKE,
+    /** (string, pattern literal, replacement literal, flags literal). */
+    REGEXP_REPLACE,
 
     /** (lower-case field literal such as 'year' or 'dow', DATE or TIMESTAMP); returns BIGINT. */
     EXTRACT,

@@ -46,11 +46,13 @@ public final class MetadataStatements {
 
     /** Answers {@code DESCRIBE table}. */
     static QueryPlan describeTable(List<Token> tokens, List<TableSchema> tables) {
-        Token name = tokens.get(1);
+        int nameIndex =
+                tokens.get(1).is(QueryParser.SCHEMA_NAME) && tokens.get(2).is(".") ? 3 : 1;
+        Token name = tokens.get(nameIndex);
         if (!name.isName()) {
             throw name.createSyntaxError();
         }
-        requireEnd(tokens.get(2));
+        requireEnd(tokens.get(nameIndex + 1));
         TableSchema table = tables.stream()
                 .filter(candidate -> candidate.name().equalsIgnoreCase(name.text()))
                 .findFirst()

@@ -80,7 +80,7 @@ public final class QueryPlanner {
         if (first.is("show")) {
             return MetadataStatements.showTables(tokens, generation.tables());
         }
-        if (first.is("describe")) {
+        if (first.is("describe") || first.is("desc")) {
             return MetadataStatements.describeTable(tokens, generation.tables());
         }
         if (first.is("explain") && tokens.get(1).is("analyze")) {

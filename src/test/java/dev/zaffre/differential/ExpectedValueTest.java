@@ -86,6 +86,13 @@ class ExpectedValueTest {
                 "SELECT count(*) = 40000 FROM numbers WHERE"
                         + " coalesce(n >= 0, n IN (SELECT (n || 'x')::int FROM numbers ORDER BY 1 LIMIT 3))",
                 "SELECT count(j.n) = 40000 FROM (public.numbers a JOIN numbers b USING (n)) j",
+                "SELECT to_char('2021-01-03 00:05'::timestamp, 'FMMonth FMDD \"Q\"Q, DAY ID D HH am')"
+                        + " = 'January 3 Q1, SUNDAY    7 1 12 am'",
+                "SELECT regexp_replace(' 日本 a', '^ | $', '', 'g') = '日本 a'",
+                "SELECT to_char(NULL::date, '-') IS NULL",
+                "SELECT regexp_replace('éaac', 'a*', '<\\&>', 'g') = '<>é<aa><>c<>'",
+                "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') = to_timestamp(n * 9973)::text)"
+                        + " FROM numbers",
                 "SELECT public.numbers.n = 0 FROM numbers ORDER BY n FETCH FIRST ROW ONLY",
                 "WITH t AS NOT MATERIALIZED (SELECT n FROM numbers LIMIT NULL) SELECT count(*) = 40000 FROM t"
             })

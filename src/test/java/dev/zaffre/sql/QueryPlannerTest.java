@@ -102,6 +102,7 @@ class QueryPlannerTest {
     @Test
     void metadataStatementsReturnConstantRows() {
         assertThat(listRows("SHOW TABLES")).contains("customer_profile 20000000 customer_id", "store 1000 null");
+        assertThat(listRows("DESC public.events")).startsWith("UserId BIGINT");
         assertThat(listRows("describe EVENTS;")).startsWith("UserId BIGINT").endsWith("tags UNSUPPORTED");
         assertThat(listRows("EXPLAIN SELECT region FROM store WHERE store_id = 1"))
                 .containsExactly(

@@ -53,6 +53,8 @@ class RefusalTest {
             SELECT region, string_agg(store_name, ',') FROM store GROUP BY 1 | string_agg
             SELECT (SELECT max(amount) FROM store) FROM sales    | only columns of an enclosing query
             SELECT 'xa' ILIKE 'xa' ESCAPE 'X'                    | the letter 'X' as its ESCAPE
+            SELECT to_char(sale_date, 'DDth') FROM sales         | The pattern 'DDth' of to_char
+            SELECT regexp_replace('a', 'a', 'b', 'x')            | The flags of regexp_replace are 'x'
             SELECT 1 INTERSECT ALL SELECT 1                      | INTERSECT ALL
             SELECT INTERVAL '1 day'                              | An interval is supported only
             SELECT * FROM events                                 | Column 'tags' of table 'Events'

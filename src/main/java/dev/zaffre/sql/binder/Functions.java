@@ -139,6 +139,7 @@ final class Functions {
         }
         define("concat", 1, ANY_COUNT, arguments -> joinStrings(EMPTY, arguments));
         define("concat_ws", 2, ANY_COUNT, Functions::bindSeparatedConcatenation);
+        define("regexp_replace", 3, 4, Functions::bindRegexReplacement);
         define("regexp_like", 2, 2, arguments -> {
             requireConstantText(arguments.getLast(), "The pattern of regexp_like");
             return callCoerced(ScalarFunction.REGEXP_LIKE, BOOLEAN, arguments, VARCHAR, VARCHAR);
@@ -152,6 +153,13 @@ final class Functions {
                 2,
                 2,
                 arguments -> cast(callWithUnit(ScalarFunction.DATE_TRUNC, arguments), Type.TIMESTAMP));
+        define(
+                "to_char",
+                2,
+                2,
+                arguments -> TimeFormats.bindFormat(
+                        requireTime(arguments.getFirst()),
+                        requireConstantText(arguments.getLast(), "The format of to_char")));
         define("make_date", 3, 3, Functions::bindMakeDate);
         define(
                 "to_timestamp",
@@ -237,6 +245,17 @@ final class Functions {
 
     private static Expression bindTrim(ScalarFunction function, List<Expression> arguments) {
         return callCoerced(function, VARCHAR, concatenate(arguments, List.of(SPACE)), VARCHAR, VARCHAR);
+    }
+
+    private static Expression bindRegexReplacement(List<Expression> arguments) {
+        List<Expression> allArguments = concatenate(arguments, List.of(EMPTY));
+        requireConstantText(allArguments.get(1), "The pattern of regexp_replace");
+        requireConstantText(allArguments.get(2), "The replacement of regexp_replace");
+        String flags = requireConstantText(allArguments.get(3), "The last argument of regexp_replace");
+        if (!flags.matches("[gi]*")) {
+            throw createUnsupportedError("The flags of regexp_replace are '" + flags + "', expected g or i");
+        }
+        return callCoerced(ScalarFunction.REGEXP_REPLACE, VARCHAR, allArguments, VARCHAR, VARCHAR, VARCHAR, VARCHAR);
     }
 
     private static Expression bindSeparatedConcatenation(List<Expression> arguments) {

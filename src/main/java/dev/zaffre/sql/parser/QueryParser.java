@@ -34,7 +34,8 @@ import org.apache.calcite.sql.validate.SqlValidator;
  * grouping. Types and the meaning of expressions are left to the binder. Thread-safe.
  */
 public final class QueryParser {
-    private static final String SCHEMA_NAME = "public";
+    public static final String SCHEMA_NAME = "public";
+
     private static final int CACHED_TREE_COUNT = 256;
     private static final int MAX_CACHED_LINE_COUNT = 1_024;
     private static final SqlParser.Config PARSER_CONFIG =

@@ -11,8 +11,12 @@ final class RegexKernel implements Kernel {
     private final Pattern pattern;
 
     RegexKernel(String text) {
+        pattern = compilePattern(text);
+    }
+
+    static Pattern compilePattern(String text) {
         try {
-            pattern = Pattern.compile(text, Pattern.DOTALL);
+            return Pattern.compile(text, Pattern.DOTALL);
         } catch (PatternSyntaxException e) {
             throw new ZaffreException(
                     ErrorCode.INVALID_VALUE, "Invalid regular expression '" + text + "': " + e.getDescription(), e);

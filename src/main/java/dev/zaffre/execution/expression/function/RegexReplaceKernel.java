@@ -1,0 +1,83 @@
+package dev.zaffre.execution.expression.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.Expression.Call;
+
+/** REGEXP_REPLACE. It matches twice, first for the length, so that the result takes only accounted memory. */
+final class RegexReplaceKernel implements Kernel {
+    private static final long NO_TARGET = 0;
+
+    private final Pattern pattern;
+    private final String replacement;
+    private final boolean replacesAll;
+    private long targetAddress;
+    private long resultLength;
+
+    RegexReplaceKernel(Call call) {
+        String flags = Kernels.getLiteralText(call, 3);
+        pattern = RegexKernel.compilePattern((flags.contains("i") ? "(?i)" : "") + Kernels.getLiteralText(call, 1));
+        replacement = Kernels.getLiteralText(call, 2);
+        replacesAll = flags.contains("g");
+    }
+
+    @Override
+    public void apply(Invocation invocation) {
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (!invocation.isNull(row)) {
+                // On UTF-8 bytes, RE2/J matches ^ after a multibyte character.
+                String input = Utf8.decode(invocation.getArgument(0), row);
+                replaceMatches(input, NO_TARGET);
+                replaceMatches(input, invocation.allocateString(row, resultLength));
+            }
+        }
+    }
+
+    /** Sets {@code resultLength}, and writes the result unless {@code address} is NO_TARGET. */
+    private void replaceMatches(String input, long address) {
+        targetAddress = address;
+        resultLength = 0;
+        Matcher matcher = pattern.matcher(input);
+        int copiedEnd = 0;
+        int searchStart = 0;
+        while (matcher.find(searchStart)) {
+            appendText(input, /* start= */ copiedEnd, /* end= */ matcher.start());
+            appendReplacement(input, matcher);
+            copiedEnd = matcher.end();
+            if (!replacesAll || matcher.start() == input.length()) {
+                break;
+            }
+            searchStart = matcher.start() < copiedEnd ? copiedEnd : input.offsetByCodePoints(copiedEnd, 1);
+        }
+        appendText(input, copiedEnd, input.length());
+    }
+
+    private void appendReplacement(String input, Matcher matcher) {
+        for (int index = 0; index < replacement.length(); index++) {
+            int escaped = replacement.charAt(index) == '\\' && index + 1 < replacement.length()
+                    ? replacement.charAt(index + 1)
+                    : 0;
+            int group = "&123456789".indexOf(escaped);
+            if (group < 0) {
+                appendText(replacement, index, index + 1);
+            } else if (group <= matcher.groupCount()) {
+                appendText(input, matcher.start(group), matcher.end(group));
+            }
+            index += group >= 0 || escaped == '\\' ? 1 : 0;
+        }
+    }
+
+    private void appendText(String text, int start, int end) {
+        if (start < end) {
+            byte[] bytes = text.substring(start, end).getBytes(UTF_8);
+            if (targetAddress != NO_TARGET) {
+                NativeMemory.copyFromArray(bytes, 0, targetAddress + resultLength, bytes.length);
+            }
+            resultLength += bytes.length;
+            Invocation.checkStringLength(resultLength);
+        }
+    }
+}
