@@ -22,7 +22,7 @@ final class ClusterArguments {
             names = "--data",
             required = true,
             paramLabel = "DIR",
-            description = "One subdirectory of Parquet files per table.")
+            description = "A Parquet file, or a subdirectory of them, for each table.")
     Path dataDirectory;
 
     @Option(names = "--workers", paramLabel = "N", description = "Worker processes.")
