@@ -264,7 +264,7 @@ public final class StagedTable implements AutoCloseable {
         Buffer frame = frames.slice(offset, frames.size() - offset);
         BatchDecoder.verifyChecksum(frame);
         Vector values = decoder.decode(frame).getColumn(0);
-        if (values.nulls() != null && values.getLayout() == Layout.STRING) {
+        if (values.nulls() != null && values.getLayout() == Layout.STRING && values.dictionary() == null) {
             clearNullStrings(values, block.rowCount());
         }
         return values;
