@@ -96,3 +96,6 @@ alternating runs. The "after" build also has the new [frames](frame-encoding.md)
 
 The profile is now flat: no method has 10%, and the largest are the loads of the index and of the rows. Passing rows through
 up to a hit rate of 20% would be faster on one host, but one busy key could then send a fifth of a cluster's rows to one reducer.
+
+Against DuckDB on the same six cores, in two runs of `compare.py`, A2 ran at 2.7 and 2.1 times its speed, `string_key` at 1.1
+and 1.0, and `distinct_by_store` at 1.2 and 1.1. `two_distincts` ran at 0.7 before its new plan and 1.1 with it.
