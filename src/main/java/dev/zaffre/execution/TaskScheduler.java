@@ -31,7 +31,7 @@ public final class TaskScheduler implements AutoCloseable {
     /** The least budget. On one core, a slice's time includes that of the network thread, which preempts it. */
     private static final double MIN_INTERACTIVE_CORE_COUNT = 0.5;
     /** For each thread, the time beyond that share that a burst of interactive tasks may use. */
-    private static final long INTERACTIVE_BURST_NANOS = 1_000_000_000;
+    private static final long INTERACTIVE_BURST_NANOS = 4_000_000_000L;
     /** How many times more a level is charged for time beyond the budget. */
     private static final int OVER_BUDGET_PENALTY = 128;
 

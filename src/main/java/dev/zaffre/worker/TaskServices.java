@@ -6,4 +6,9 @@ import dev.zaffre.transport.Transport;
 
 /** What all attempts on a worker share. */
 record TaskServices(
-        Transport transport, TaskHost host, DataServices data, MemoryAdmission admission, PeerMonitor monitor) {}
+        Transport transport,
+        TaskHost host,
+        DataServices data,
+        MemoryAdmission admission,
+        PeerMonitor monitor,
+        ScanLatency scanLatency) {}

@@ -49,8 +49,9 @@ public final class Worker implements Node {
         // The coordinator's detector goes first, because it knows whether moving a query is safe.
         Duration peerTimeout =
                 configuration.get(DispatchSettings.SUSPICION_TIMEOUT).multipliedBy(2);
-        AttemptRegistry attempts = new AttemptRegistry(
-                new TaskServices(transport, host, services, admission, new PeerMonitor(transport, peerTimeout)));
+        ScanLatency scanLatency = new ScanLatency();
+        AttemptRegistry attempts = new AttemptRegistry(new TaskServices(
+                transport, host, services, admission, new PeerMonitor(transport, peerTimeout), scanLatency));
         transport.start();
 
         Duration heartbeatInterval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
@@ -59,7 +60,8 @@ public final class Worker implements Node {
                 admission.hasMemoryPressure(),
                 shutdown.isStopping(),
                 admission.getTaskCount(),
-                queryPool.getUsedBytes());
+                queryPool.getUsedBytes(),
+                scanLatency.getMeanNanos());
         Join join = new Join(transport.getAddress(), threadCount, queryPool.getLimit());
         WorkerStorage storage = services.storage();
         List<CoordinatorLink> links = options.coordinators().stream()

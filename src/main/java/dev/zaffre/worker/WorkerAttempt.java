@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 
 /** A worker's part of one attempt: its own tasks, and its children in the dispatch tree. */
 final class WorkerAttempt {
+    private final long arrivalNanos = System.nanoTime();
     private final Connection parent;
     private final Start start;
     private final TaskServices services;
@@ -139,6 +140,10 @@ final class WorkerAttempt {
             throw e;
         }
         var _ = attempt.getEnd().whenComplete((_, _) -> services.admission().release(taskCount));
+        if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
+            var _ = attempt.getEnd()
+                    .thenRun(() -> services.scanLatency().recordSample(System.nanoTime() - arrivalNanos));
+        }
         var _ = attempt.start().exceptionally(failure -> {
             ZaffreException cause = ZaffreException.from(failure);
             peers.reportFailure(cause, cause instanceof UnreachableSourceException fetch ? fetch.getSource() : null);

@@ -90,6 +90,10 @@ public final class WorkerSession {
         }
     }
 
+    public long getScanNanos() {
+        return heartbeat.scanNanos();
+    }
+
     public long getJoinNanos() {
         return joinedNanos;
     }

@@ -92,7 +92,7 @@ final class Attempt {
         tree = new DispatchTree(
                 start,
                 TaskLayout.COORDINATOR,
-                range -> spec.findWorker(range, 0),
+                spec::findHead,
                 index -> getWorker(index).getConnection());
         List<TaskGroup> root =
                 placement.layout().listGroups(TaskLayout.COORDINATOR, _ -> AssignedSplits.NONE, Map.of());

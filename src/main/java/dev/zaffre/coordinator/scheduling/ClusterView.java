@@ -1,16 +1,20 @@
 package dev.zaffre.coordinator.scheduling;
 
+import com.google.common.base.Suppliers;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.plan.PlanNode;
+import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +25,23 @@ public final class ClusterView {
     /** A task is added only if the worker has this much query memory for it. */
     private static final long MEMORY_PER_TASK = 32 << 20;
 
+    /** A worker is slow if its scans take this many times as long as the median worker's. */
+    private static final double SLOW_FACTOR = 1.2;
+
     private final long id;
     private final List<WorkerSession> members;
     private final Map<String, Integer> indexesById = new HashMap<>();
     private final Map<List<String>, TablePlacement> placementsByVersion = new ConcurrentHashMap<>();
     private final long medianJoinNanos;
+    private final Supplier<byte[]> slowWorkers =
+            Suppliers.memoizeWithExpiration(this::findSlowWorkers, Duration.ofSeconds(1));
 
     /** {@code members} are in the order of their ids. */
     ClusterView(long id, List<WorkerSession> members) {
         this.id = id;
         this.members = members;
         members.forEach(member -> indexesById.put(member.getId(), indexesById.size()));
-        long[] joinNanos =
-                members.stream().mapToLong(WorkerSession::getJoinNanos).sorted().toArray();
-        medianJoinNanos = members.isEmpty() ? 0 : joinNanos[(joinNanos.length - 1) / 2];
+        medianJoinNanos = computeMedian(members.stream().mapToLong(WorkerSession::getJoinNanos));
     }
 
     public long getId() {
@@ -76,7 +83,7 @@ public final class ClusterView {
                 && IntStream.range(0, shares.length).allMatch(index -> shares[index] <= WorkerStates.AVOIDED)) {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "No worker has joined the coordinator");
         }
-        return new WorkerStates(shares, taskLimits);
+        return new WorkerStates(shares, taskLimits, slowWorkers.get());
     }
 
     /** Returns the placement of the table version of {@code scan}, which {@code factory} creates if it is the first. */
@@ -87,5 +94,21 @@ public final class ClusterView {
     @Nullable
     TablePlacement findPlacement(String tableName, String tableVersion) {
         return placementsByVersion.get(List.of(tableName, tableVersion));
+    }
+
+    private byte[] findSlowWorkers() {
+        long[] scanNanos =
+                members.stream().mapToLong(WorkerSession::getScanNanos).toArray();
+        double maxNanos = computeMedian(LongStream.of(scanNanos)) * SLOW_FACTOR;
+        BitSet indexes = new BitSet();
+        IntStream.range(0, scanNanos.length)
+                .filter(index -> scanNanos[index] > maxNanos)
+                .forEach(indexes::set);
+        return indexes.toByteArray();
+    }
+
+    private static long computeMedian(LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 }

@@ -35,14 +35,14 @@ public final class SchedulingSettings {
             "Small queries that a coordinator runs at a time on more than 256 workers. With fewer, it is multiplied by 1 + 256 / workers.",
             1,
             100_000,
-            _ -> 24);
+            _ -> 80);
 
     public static final Setting<Integer> RUNNING_LARGE_QUERIES = Setting.ofInteger(
             "coordinator.running_large_queries",
             "Large queries that a coordinator runs at a time, scaled like coordinator.running_small_queries. More of them use idle worker CPU, and delay small queries.",
             1,
             100_000,
-            _ -> 2);
+            _ -> 4);
 
     public static final List<Setting<?>> ALL = List.of(
             RUNNING_SMALL_QUERIES, RUNNING_LARGE_QUERIES, MAX_LISTED_SPLITS, FAN_IN, MAX_PARTITIONS, ROWS_PER_TASK);

@@ -50,8 +50,10 @@ record GatherTree(TaskLayout layout, List<GroupDraft> producers, GroupDraft cons
         if (GroupDraft.countTasks(children) == 1) {
             return children.getFirst();
         }
-        GroupDraft parent =
-                layout.addDraft(layout.getSpec().findWorker(range, 0), 1, children.getFirst().fragment, innerChain);
+        LayoutSpec spec = layout.getSpec();
+        int workerIndex =
+                consumer.workerIndex == TaskLayout.COORDINATOR ? spec.findHead(range) : spec.findWorker(range, 0);
+        GroupDraft parent = layout.addDraft(workerIndex, 1, children.getFirst().fragment, innerChain);
         new Hop(output, List.of(parent)).connect(children);
         return parent;
     }

@@ -22,6 +22,8 @@ public record LayoutSpec(
         Limits limits,
         long seed) {
 
+    private static final int MAX_HEAD_DRAW_COUNT = 5;
+
     /** The values of the coordinator's {@code exchange} settings. */
     public record Limits(int fanIn, int maxPartitionCount, int rowsPerTask) {}
 
@@ -44,8 +46,20 @@ public record LayoutSpec(
     }
 
     /** Returns the worker that is {@code shift} indexes after the query's column of {@code range}, or a substitute. */
-    public int findWorker(Range range, int shift) {
+    int findWorker(Range range, int shift) {
         return findWorkerAt(range, range.toOffset(getColumn()) + shift);
+    }
+
+    /**
+     * Returns the worker through which {@code range} talks to the coordinator. That needs no connection along the column, so
+     * any worker of the range can replace a slow one.
+     */
+    public int findHead(Range range) {
+        int head = findWorker(range, 0);
+        for (int draw = 1; draw <= MAX_HEAD_DRAW_COUNT && workers.isSlow(head); draw++) {
+            head = findWorkerAt(range, range.toOffset(drawFraction(-range.size() - draw)));
+        }
+        return head;
     }
 
     /** Each query draws its own substitute, so that no one worker gets twice the work while another is lost. */

@@ -67,9 +67,9 @@ record Shuffle(TaskLayout layout, List<GroupDraft> producers, Fragment fragment)
         ToIntBiFunction<Range, Integer> findWorker =
                 columnCount == maxColumnCount ? spec::findWorkerAt : spec::findWorker;
 
-        int[] reducerIndexes = IntStream.range(0, columnCount * reducerCount)
-                .map(index -> findWorker.applyAsInt(
-                        rows.get((firstRow + index % reducerCount) % rows.size()), index / reducerCount))
+        int[] reducerIndexes = IntStream.range(0, columnCount)
+                .flatMap(column -> IntStream.of(
+                        layout.selectInColumn(rows, firstRow, reducerCount, row -> findWorker.applyAsInt(row, column))))
                 .toArray();
         List<GroupDraft> reducers =
                 addGroups(reducerIndexes, rowCount, maxColumnTaskCount * columnCount, fragment, null);

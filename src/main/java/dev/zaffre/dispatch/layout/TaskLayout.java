@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one attempt, and the nodes that run them. It depends on its {@link LayoutSpec} alone. */
@@ -78,6 +79,19 @@ public final class TaskLayout {
         return drafts.getLast();
     }
 
+    /** Returns the workers of {@code column} in {@code count} rows from {@code firstRow} on. Spare rows replace slow workers. */
+    int[] selectInColumn(List<Range> rows, int firstRow, int count, ToIntFunction<Range> column) {
+        int[] workerIndexes = new int[count];
+        int selectedCount = 0;
+        for (int step = 0; selectedCount < count; step++) {
+            int workerIndex = column.applyAsInt(rows.get((firstRow + step) % rows.size()));
+            if (!spec.workers().isSlow(workerIndex) || rows.size() - step == count - selectedCount) {
+                workerIndexes[selectedCount++] = workerIndex;
+            }
+        }
+        return workerIndexes;
+    }
+
     /** Places a fragment and everything that feeds it, and returns its own groups. */
     private List<GroupDraft> addFragment(Fragment fragment) {
         if (!(fragment.getSource() instanceof PlanNode.RemoteSource source)) {
@@ -111,9 +125,9 @@ public final class TaskLayout {
         if (fragment.placement() == Placement.ROOT) {
             return addDraft(COORDINATOR, 1, fragment, null);
         }
-        WorkerGrid grid = spec.getGrid();
-        Range row = grid.findRange(1, (int) (spec.drawFraction(2 + fragment.id()) * grid.workerCount()));
-        return addDraft(
-                spec.workersByFragment().getOrDefault(fragment.id(), spec.findWorker(row, 0)), 1, fragment, null);
+        List<Range> rows = spec.getGrid().listRows();
+        int firstRow = (int) (spec.drawFraction(2 + fragment.id()) * rows.size());
+        int workerIndex = selectInColumn(rows, firstRow, 1, row -> spec.findWorker(row, 0))[0];
+        return addDraft(spec.workersByFragment().getOrDefault(fragment.id(), workerIndex), 1, fragment, null);
     }
 }

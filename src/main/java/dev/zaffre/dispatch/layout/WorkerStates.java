@@ -11,9 +11,10 @@ import java.util.List;
  * @param shares the percentage of its work that a worker takes where another could do it, or {@link #AVOIDED} or {@link
  *     #LOST}; at least one is positive
  * @param taskLimits how many tasks of one fragment are useful on a worker
+ * @param slowWorkers the bytes of a BitSet of the workers that should not do work that any other could do
  */
 @SuppressWarnings("ArrayRecordComponent") // Each worker parses these for each query; instances are never compared.
-public record WorkerStates(byte[] shares, byte[] taskLimits) {
+public record WorkerStates(byte[] shares, byte[] taskLimits, byte[] slowWorkers) {
     /** The share of a worker that gets no work. */
     public static final byte LOST = -1;
 
@@ -25,6 +26,11 @@ public record WorkerStates(byte[] shares, byte[] taskLimits) {
 
     public boolean isLost(int workerIndex) {
         return shares[workerIndex] == LOST;
+    }
+
+    boolean isSlow(int workerIndex) {
+        int byteIndex = workerIndex / Byte.SIZE;
+        return byteIndex < slowWorkers.length && (slowWorkers[byteIndex] >> (workerIndex % Byte.SIZE) & 1) != 0;
     }
 
     public boolean isHealthy(int workerIndex) {

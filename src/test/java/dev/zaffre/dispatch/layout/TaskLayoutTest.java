@@ -15,6 +15,7 @@ import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -78,15 +80,11 @@ class TaskLayoutTest {
     @ParameterizedTest
     @CsvSource({"300, 1000", "300, 1000000000", "1000, 1000", "1000, 3000000", "1000, 1000000000"})
     void aWorkerSendsOnlyToItsRowAndItsColumnWhateverTheQuery(int workerCount, long rowCount) {
-        byte[] shares = new byte[workerCount];
-        Arrays.fill(shares, WorkerStates.FULL_SHARE);
-        byte[] taskLimits = new byte[workerCount];
-        Arrays.fill(taskLimits, (byte) 1);
         Output output = new Output.Hash(List.of(0), null, rowCount);
         Map<Integer, Set<Integer>> peersByWorker = new HashMap<>();
         for (int seed = 0; seed < 200; seed++) {
-            TaskLayout layout = new TaskLayout(
-                    createSpec(output, rowCount, new WorkerStates(shares, taskLimits), DEFAULT_LIMITS, seed));
+            TaskLayout layout =
+                    new TaskLayout(createSpec(output, rowCount, createStates(workerCount), DEFAULT_LIMITS, seed));
             for (int worker = 0; worker < workerCount; worker += 37) {
                 Set<Integer> peers = peersByWorker.computeIfAbsent(worker, _ -> new HashSet<>());
                 for (TaskGroup group : layout.listGroups(worker, _ -> AssignedSplits.NONE, Map.of())) {
@@ -95,6 +93,34 @@ class TaskLayoutTest {
             }
         }
         assertThat(peersByWorker.values()).allMatch(peers -> peers.size() <= 3 * DEFAULT_LIMITS.fanIn());
+    }
+
+    @Test
+    void slowWorkersAreNotReducersOrHeadsOfASmallQuery() {
+        WorkerStates workers = createStates(300);
+        for (int seed = 0; seed < 10; seed++) {
+            TaskLayout layout = new TaskLayout(
+                    createSpec(new Output.Hash(List.of(0), null, 800_000), 800_000, workers, DEFAULT_LIMITS, seed));
+            LayoutSpec spec = layout.getSpec();
+
+            assertThat(spec.getGrid().listRows().stream().map(spec::findHead)).noneMatch(workers::isSlow);
+            assertThat(IntStream.range(0, 300)
+                            .filter(worker -> layout.listGroups(worker, _ -> AssignedSplits.NONE, Map.of()).stream()
+                                    .anyMatch(group -> isTaskOf(group, 1))))
+                    .hasSize(8)
+                    .noneMatch(workers::isSlow);
+        }
+    }
+
+    /** All workers are healthy, and every seventh is slow. */
+    private static WorkerStates createStates(int workerCount) {
+        byte[] shares = new byte[workerCount];
+        Arrays.fill(shares, WorkerStates.FULL_SHARE);
+        byte[] taskLimits = new byte[workerCount];
+        Arrays.fill(taskLimits, (byte) 1);
+        BitSet slowWorkers = new BitSet();
+        IntStream.range(0, workerCount / 7).forEach(index -> slowWorkers.set(7 * index));
+        return new WorkerStates(shares, taskLimits, slowWorkers.toByteArray());
     }
 
     private static WorkerStates createRandomStates(Random random, int workerCount) {
@@ -107,7 +133,9 @@ class TaskLayoutTest {
             taskLimits[index] = (byte) (2 + random.nextInt(3));
         }
         shares[random.nextInt(workerCount)] = 1;
-        return new WorkerStates(shares, taskLimits);
+        byte[] slowWorkers = new byte[workerCount / Byte.SIZE];
+        random.nextBytes(slowWorkers);
+        return new WorkerStates(shares, taskLimits, slowWorkers);
     }
 
     /** Returns a scan on every healthy worker, a partitioned fragment and a root. */
