@@ -13,9 +13,10 @@ public final class NodeSettings {
             1,
             4096,
             _ -> Runtime.getRuntime().availableProcessors());
-    public static final Setting<Long> MEMORY = Setting.ofSize(
+    public static final Setting<Long> MEMORY = new Setting<>(
             "node.memory",
             "Memory that this node may use. Default: all, divided among the nodes of a local cluster.",
+            NodeSettings::parseMemorySize,
             _ -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                     .getTotalMemorySize());
     public static final Setting<Duration> WARM_UP = new Setting<>(
@@ -36,4 +37,12 @@ public final class NodeSettings {
     public static final List<Setting<?>> ALL = List.of(CPU_COUNT, MEMORY, WARM_UP, SHUTDOWN_TIMEOUT);
 
     private NodeSettings() {}
+
+    private static long parseMemorySize(String text) {
+        long size = Units.parseSize(text);
+        if (size < 1 << 20) {
+            throw new IllegalArgumentException("expected at least 1MB; a number without a unit counts bytes");
+        }
+        return size;
+    }
 }

@@ -31,6 +31,7 @@ class MainTest {
             cluster start --port 0 --state-dir DIR --data DIR --workers 0    | --workers must be from 1
             cluster start --port 0 --state-dir DIR --data DIR --set a.b=1    | Unknown configuration key 'a.b'
             cluster start --port 0 --state-dir DIR --data DIR --set node.memory=much | Invalid value 'much'
+            cluster start --port 0 --state-dir DIR --data DIR --set node.memory=16 | at least 1MB
             cluster start --port 0 --state-dir DIR --data DIR --lookup-table t       | NAME:KEY_COLUMN
             cluster start --port 0 --state-dir DIR --data DIR --server-cpus 3-1      | range '3-1' is empty
             bench steady                                                     | --state-dir

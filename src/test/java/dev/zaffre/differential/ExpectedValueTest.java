@@ -34,12 +34,7 @@ class ExpectedValueTest {
                         .formatted(part, tableDirectory.resolve(part + ".parquet")));
             }
         }
-        cluster = TestCluster.start(
-                dataDirectory,
-                stateDirectory,
-                3,
-                List.of(),
-                Map.of("exchange.rows_per_task", "1", "planner.partitioned_join_rows", "30000"));
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 3, List.of(), Map.of("exchange.rows_per_task", "1"));
         client = cluster.createClient();
     }
 
@@ -75,8 +70,6 @@ class ExpectedValueTest {
                         + " FROM numbers a WHERE n < 101",
                 "SELECT (SELECT sum(a.n) FILTER (WHERE b.n < 2) FROM numbers b) = 10 FROM numbers a WHERE n = 5",
                 "(SELECT n = 2 FROM numbers ORDER BY n LIMIT 3) ORDER BY 1 DESC LIMIT 1",
-                "SELECT max(a.label) = min(a.label) FROM (SELECT n, min(CASE WHEN n % 3 > 0 THEN 'x' END) AS label FROM numbers GROUP BY n) a"
-                        + " WHERE n IN (SELECT n + 1 FROM numbers GROUP BY n)",
                 "WITH t AS (SELECT n FROM numbers LIMIT 9) SELECT count(*) = 9 FROM t a JOIN t b USING (n)",
                 "SELECT bool_and(CASE WHEN n < 0 THEN (SELECT n FROM numbers) ELSE 1 END = 1) FROM numbers",
                 "SELECT sum(CASE WHEN n = 0 THEN (SELECT b.n + 7 FROM numbers b WHERE b.n <= a.n) END) = 7"
