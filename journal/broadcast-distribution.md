@@ -52,6 +52,41 @@ core, receiving and sending add up, and the limit is twice the slowest worker's 
 `ManyWorkersTest` checks the copies and the connections with 120 workers and 8 coordinators. It passes with
 `-Dzaffre.test.workerCount=1000`, where a worker has at most 16 connections after six subquery images.
 
+## Compression and parallel builds
+
+On 300 one-core machines, all product columns took 65 s to build and 30 s to distribute. The network there uses the worker's
+only core, about 8 ns for each byte in each direction. Five workers, each pinned to one core of a busy machine and newly started,
+showed where the bytes go. Their loopback network is nearly free, so their times understate the gain.
+
+| version | bytes into the busiest builder | build, s | bytes on the wire to each worker | distribution and query, s |
+| --- | --- | --- | --- | --- |
+| Before | 2,442 MB | 22.6, 27.4, 29.4 | 1,202 MB | 8.0, 8.2, 9.2 |
+| Scans compress long text, and chunks travel compressed | 1,021 MB | 19.2 | about 780 MB | 8.6 |
+| Also a builder for each string column | about 530 MB | 16.0, 16.5, 20.2 | the same | 5.6, 7.8, 9.1 |
+
+The builder's bytes in the last row include the first chunks of other columns. The JIT compiler took 30% of all CPU time.
+
+**Text.** The builder spent 7 s compressing `description` and 3 s staging it. Now each scan trains a symbol table on the first
+rows of each split, and the builder concatenates the results. One table for the column would need a sampling plan first. Training
+on 512 rows for each split took 5.4 s in all, more than the compression; on 128 rows it takes about a third of that.
+
+**Builders.** A column names its index, so the string columns follow the index in a second round. Small tables and single
+string columns keep one round.
+
+**Wire.** The source compresses a chunk when it is first requested. A relay keeps up to 64 MB of payloads for 5 s and forwards them
+without a copy or a checksum pass; for a child that lags more, it compresses again. Query-scoped sections are not compressed.
+Compressed size at each Zstandard level, and the nanoseconds for each byte to compress:
+
+| section | MB | level -1 | level 1 (chosen) | level 3 |
+| --- | --- | --- | --- | --- |
+| `sku` | 192 | 0.38; 2.4 | 0.25; 2.8 | 0.28; 4.9 |
+| `product_name` | 357 | 0.52; 2.9 | 0.43; 3.6 | 0.39; 3.8 |
+| Index | 154 | 0.78; 1.9 | 0.76; 3.1 | 0.76; 7.0 |
+| `description` | 422 | 0.98; 1.7 | 0.90; 2.8 | 0.83; 8.0 |
+
+Decompression takes about 1 ns for each byte on every worker, so a chunk that keeps over 85% travels as it is. `pwrite` instead of
+stores to the mapping did not settle anything: both varied from 0.3 to 3.5 ns for each byte with the state of the free pages.
+
 ## Cost of a query whose image exists
 
 An index and three columns, 300 workers, a throwaway loop:

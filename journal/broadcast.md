@@ -102,8 +102,8 @@ that the kernel reclaims and reads back wrong while its section stays loaded goe
 | `product_name` | 357.5 | offsets and bytes |
 | `description` | 421.8 | symbol table, from about 1.8 GB |
 
-Without compression, all columns would be about 0.88x of the raw rows. Compressing chunks on the wire would cost each relay
-CPU time and leave the mapping as large, so long strings are compressed in the image, each on its own. The generated text
+Without compression, all columns would be about 0.88x of the raw rows. [Compressing chunks on the wire](broadcast-distribution.md)
+leaves the mapping as large, so long strings are compressed in the image, each on its own. The generated text
 has a small vocabulary; real text will compress less. Building `description` took 12 s.
 
 The builder stages its input and encodes it in table order, so that any builder produces the same bytes at any time. That

@@ -118,11 +118,67 @@ Two attempts failed:
   "Try hash partitions in memory for large final aggregations"): `distinct_by_store` 858 to 863, `two_distincts` 908 to
   1,091, `string_key` 646 to 845. Copying the rows cost what the cache misses had.
 
+## Third round: reports
+
+`benchmarks/queries/reports.sql` and 22 throwaway queries use the idioms of reports. The data had seed 7, 60M sales and 12M
+products, and the date ranges were doubled. Three workers of 2 threads shared 6 cores of a busy machine, and DuckDB had the
+same 6. A figure is the best of 3 to 8 warm runs of one instance, in milliseconds. Every answer equalled DuckDB's.
+
+Each change was timed once before and once after, on a query that the other changes of its commit hardly affect.
+
+| change | query | before | after |
+| --- | --- | --- | --- |
+| Aggregate below `Expand` | `rollup` | 451 | 57 |
+| | `table_overview` | 330 | 116 |
+| One scan for each `DISTINCT` argument | `two_distincts` | 510 | 289 |
+| | `average_basket` | 565 | 341 |
+| A semi join marks the rows of the shared image | `exists_sale` | 330 | 74 |
+| A subquery's bounds skip splits, and `max` of a clustered column is a top-N | the last 7 days before `max(sale_date)` | 151 | 26 |
+| Group keys of few values are computed after grouping | `GROUP BY CAST(sale_date AS VARCHAR)` | 517 | 33 |
+| Labels and memoized strings get dictionary codes, and a simple `CASE` blends | `price_bands` | 244 | 79 |
+| Calendar fields are cached by day or hour | `year_over_year` | 230 | 93 |
+| The same, and codes for sparse group keys | `time_functions` | 264 | 167 |
+| `LIKE` and `lower` work on runs of adjacent strings | `unique_filter`; `name_search` | 98; 326 | 64; 197 |
+| The same, and a right join that only adds groups scans once | Q13 at scale factor 3 | 185 | 108 |
+| `IN` compares only the rows that meet an occupied slot | a list of 7 stores | 112 | 91 |
+| [Partitioned joins](partitioned-joins.md) | `self_join` | 239 | 102 |
+
+The bounds of a calendar dimension left 12 of 1,095 splits. That gained nothing with a warm cache (31 to 33), and
+1,300 to 532 in the first run of a new cluster.
+
+Then the versions before and after the round ran alternately, three times each. "After" includes other work on the operators
+and the column cache. The geometric mean of the speedups over DuckDB rose from 2.0 to 3.8 for `shapes.sql`, and from 2.0 to 3.1
+for `reports.sql`. These queries remain below 2, with the median and the worst of the three:
+
+| query | DuckDB | before | after | speedup |
+| --- | --- | --- | --- | --- |
+| `two_distincts` | 226 | 536 (547) | 226 (255) | 1.0 |
+| `string_key` | 447 | 598 (624) | 388 (430) | 1.2 |
+| `distinct_by_store` | 306 | 328 (333) | 263 (293) | 1.2 |
+| `one_wide_row` | 29 | 419 (475) | 23 (24) | 1.3 |
+| `correlated_mean` | 106 | 76 (78) | 78 (81) | 1.4 |
+| `self_join` | 100 | 207 (221) | 70 (91) | 1.4 |
+| `lost_customers` | 278 | 217 (247) | 190 (195) | 1.5 |
+| `purchase_frequency` | 417 | 280 (322) | 280 (291) | 1.5 |
+| `cohorts` | 717 | 751 (929) | 479 (496) | 1.5 |
+| `unsold_products` | 178 | 89 (90) | 100 (102) | 1.8 |
+| `average_basket` | 557 | 503 (517) | 304 (323) | 1.8 |
+| `time_functions` | 374 | 232 (255) | 204 (205) | 1.8 |
+| `table_overview` | 186 | 322 (328) | 99 (110) | 1.9 |
+| `full_join` | 152 | 130 (131) | 78 (83) | 1.9 |
+
+At scale factor 3, so do Q18 (1.2), Q16 (1.3), Q22 (1.5), Q1 and Q11 (1.7), in one run. Masks instead of a variable shift in the
+comparison of two columns gained nothing (205 to 209).
+
 ## Still slow
 
-- **Tens of millions of groups.** `distinct_by_store`, `two_distincts` and `string_key` run at 0.5 to 0.8 times DuckDB's
-  speed, and Q16 and Q18 at 0.7 to 1.5. The time is in the hash tables and the exchange.
-- **Large private images.** `self_join` runs at 0.3 to 0.4 times DuckDB's speed, with most cores idle during the build.
+- **Millions of groups.** The time is in the hash tables and the exchange.
+- **Joins without an integer key.** A band join with 4 rows has DuckDB's speed, and a correlated average by a string 0.7 to 0.9
+  times it: each pair compares the strings and divides again.
+- **`NOT IN` of a large subquery** (0.7) is never partitioned, because every task must know whether the subquery has a NULL.
+- **Small tables in a new cluster.** `compare reports --dataset small` gave a geometric mean of 0.8, with 9 to 49 ms for the
+  second to fourth instance of each query. That was not profiled.
+- **`count(*)` of a table** runs a task for its splits (23 ms), where DuckDB reads metadata (3 ms).
 - **A `WITH` query or subquery that is used twice** is evaluated twice (Q11, Q15).
 - **A new cluster.** First runs take seconds, for images, decoding and JIT compilation. On `small`, one timed run after 30 s
   of warm-up, beside a build on the same cores, had half of DuckDB's speed. A new shell process took over 1.3 s there.

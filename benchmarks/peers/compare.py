@@ -18,10 +18,11 @@ PARTS = {
     "saturation": "completions in each class of the saturation mix",
     "load": "Zaffre's dashboard latency against the dashboard rate, as WORK_DIRECTORY/latency-against-load.png",
     "shapes": "queries/shapes.sql, for Zaffre through Arrow, JSON and the shell",
+    "reports": "queries/reports.sql",
     "tpch": "the 22 queries of TPC-H at scale factor 10",
 }
 # TPC-H has other tables than the warm-up, so there the checked run of all queries takes its place.
-WARM_UP_SECONDS = {"single": 90, "shapes": 30, "tpch": 0}
+WARM_UP_SECONDS = {"single": 90, "shapes": 30, "reports": 30, "tpch": 0}
 
 
 def parse_arguments():
@@ -44,13 +45,13 @@ def parse_arguments():
 
 
 def compare_queries(environment, arguments):
-    """Runs the part single, shapes or tpch."""
+    """Runs the part single, shapes, reports or tpch."""
     query_count = 1 + arguments.runs
     retail = read_templates("retail.sql")
     if arguments.part == "tpch":
         queries = {name: [sql] * query_count for name, sql in read_tpch_queries(environment.work_directory).items()}
     else:
-        templates = retail if arguments.part == "single" else read_templates("shapes.sql")
+        templates = retail if arguments.part == "single" else read_templates(f"{arguments.part}.sql")
         queries = {name: template.draw_queries(arguments.seed, query_count) for name, template in templates.items()}
     selected_queries = {name: queries[name] for name in arguments.queries or queries}
     warm_up_engine = partial(warm_up, templates=list(retail.values()), seconds=WARM_UP_SECONDS[arguments.part])
@@ -66,7 +67,7 @@ def main():
                               arguments.simulator_cpus, arguments.client_cpus, arguments.memory_gb)
     pin_thread(environment.client_cpus)
     match arguments.part:
-        case "single" | "shapes" | "tpch":
+        case "single" | "shapes" | "reports" | "tpch":
             sys.exit(not compare_queries(environment, arguments))
         case "exports":
             sys.exit(not compare_exports(environment, arguments.engines, arguments.seed, arguments.runs))

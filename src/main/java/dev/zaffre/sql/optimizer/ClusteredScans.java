@@ -27,6 +27,7 @@ record ClusteredScans(ColumnRegistry columns, Estimator estimator) {
     /** Fewer rows are scanned faster than a subquery runs. */
     private static final double MIN_ROW_COUNT = 250_000;
 
+    private static final long MAX_DIMENSION_ROW_COUNT = 1_000_000;
     private static final double MIN_DIMENSION_SIZE_RATIO = 100;
     private static final double MIN_SCANNED_FRACTION = 0.02;
 
@@ -93,6 +94,7 @@ record ClusteredScans(ColumnRegistry columns, Estimator estimator) {
     private boolean isSmallAndFiltered(Scan dimension, Scan fact) {
         double factRowCount = estimator.estimateRowCount(fact);
         return dimension.table().lookupKey() == null
+                && dimension.table().rowCount() <= MAX_DIMENSION_ROW_COUNT
                 && !dimension.filters().isEmpty()
                 && dimension.filters().stream().noneMatch(Scalars::canFail)
                 && factRowCount >= MIN_DIMENSION_SIZE_RATIO * dimension.table().rowCount()
