@@ -22,11 +22,15 @@ record FailureCheck(History history) {
     private static final Duration FAILURE_LIMIT = Duration.ofSeconds(30);
     /** The time after a fault in which nodes may still be reconnecting, or a client may see an earlier error. */
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(5);
+    /** An admitted query outlasts this much of any fault: the lease timeout, which is the shortest that can end it. */
+    private static final Duration MIN_FAILURE_DELAY = Duration.ofSeconds(10);
 
     Stream<Violation> findViolations(QueryTrace trace) {
-        return Stream.concat(
-                trace.findFailure().flatMap(request -> checkFailure(trace, request)).stream(),
-                findHang(trace).stream());
+        return Stream.of(
+                        trace.findFailure().flatMap(request -> checkFailure(trace, request)),
+                        findIdleRefusal(trace),
+                        findHang(trace))
+                .flatMap(Optional::stream);
     }
 
     /** Returns the faults that permit the error with which {@code request} failed. */
@@ -63,7 +67,10 @@ record FailureCheck(History history) {
             return false;
         }
         long recoveredMs = fault.time().extendBy(RECOVERY_LIMIT).endMs();
-        boolean canStopExecution = !wasSpooled(trace, request) && request.time().endMs() <= recoveredMs;
+        boolean isEarly = request.operation() != Operation.SUBMIT
+                && request.time().endMs() < fault.time().startMs() + MIN_FAILURE_DELAY.toMillis();
+        boolean canStopExecution =
+                !wasSpooled(trace, request) && !isEarly && request.time().endMs() <= recoveredMs;
         boolean isOutage = hitsCoordinator || fault.target() == Target.OUTAGE;
         return switch (((Failure) request.response()).code()) {
             case Failure.CONNECTION_FAILED -> hitsCoordinator && request.time().startMs() <= recoveredMs;
@@ -83,6 +90,20 @@ record FailureCheck(History history) {
 
     private static boolean wasSpooled(QueryTrace trace, Request request) {
         return trace.findSpooledMs().orElse(Long.MAX_VALUE) <= request.time().endMs();
+    }
+
+    /** A history does not show whether a spool is full, but it shows when the spool must be empty. */
+    private Optional<Violation> findIdleRefusal(QueryTrace trace) {
+        Interval time = trace.getLifetime();
+        Stream<Interval> busyTimes = Stream.concat(
+                history.faults().stream().map(fault -> fault.time().extendBy(RECOVERY_LIMIT)),
+                history.queries().stream()
+                        .filter(other -> !other.isRefused())
+                        .map(other -> other.getLifetime().extendBy(ReleaseCheck.DELETION_LIMIT)));
+        return trace.isRefused() && busyTimes.noneMatch(time::overlaps)
+                ? Optional.of(Violation.of(
+                        Guarantee.ADMISSION, trace, trace.requests().getFirst(), "A refusal while no query is open"))
+                : Optional.empty();
     }
 
     /** A wait runs from a request until the response, and goes on while fetches answer that the page is not ready. */
@@ -105,7 +126,7 @@ record FailureCheck(History history) {
 
     private boolean isLongInOutage(Interval wait) {
         return history.faults().stream()
-                .anyMatch(fault ->
-                        fault.target() == Target.OUTAGE && fault.time().getOverlapMs(wait) > FAILURE_LIMIT.toMillis());
+                .filter(fault -> fault.target() == Target.OUTAGE || fault.target() == Target.SIMULATOR)
+                .anyMatch(fault -> fault.time().getOverlapMs(wait) > FAILURE_LIMIT.toMillis());
     }
 }

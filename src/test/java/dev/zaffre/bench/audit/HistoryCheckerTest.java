@@ -101,16 +101,16 @@ class HistoryCheckerTest {
     })
     void anErrorNeedsAFaultThatPermitsIt(
             Kind kind, Target target, String node, String code, @Nullable Guarantee expected) {
-        faults.add(new Fault(kind, target, List.of(node), new Interval(500, 600), null));
-        addQuery(createFetch(10, 1000, new Failure(code, "")));
+        faults.add(new Fault(kind, target, List.of(node), new Interval(500, 15_600), null));
+        addQuery(createFetch(10, 16_000, new Failure(code, "")));
 
         assertViolation(expected);
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, RECOVERY", "2500, ", "9000, RECOVERY"})
-    void anOutagePermitsNoEarlierAndNoMuchLaterError(long errorMs, @Nullable Guarantee expected) {
-        addOutage(2000, 3000);
+    @CsvSource({"1000, RECOVERY", "11000, RECOVERY", "12500, ", "19000, RECOVERY"})
+    void anOutagePermitsErrorsFromTheLeaseTimeoutUntilRecovery(long errorMs, @Nullable Guarantee expected) {
+        addOutage(2000, 13_000);
         addQuery(createFetch(10, errorMs, new Failure("WORKER_LOST", "")));
 
         assertViolation(expected);
@@ -118,8 +118,8 @@ class HistoryCheckerTest {
 
     @Test
     void anOutageDoesNotPermitAnErrorAfterSpooled() {
-        addOutage(500, 3000);
-        addQuery(createStatus(100, 60L), createFetch(900, 1000, new Failure("WORKER_LOST", "")));
+        addOutage(500, 20_000);
+        addQuery(createStatus(100, 60L), createFetch(900, 17_000, new Failure("WORKER_LOST", "")));
 
         assertViolation(Guarantee.SPOOLED_RESULT);
     }
@@ -142,12 +142,16 @@ class HistoryCheckerTest {
         assertViolation(expected);
     }
 
-    @Test
-    void aRefusalIsNoViolation() {
-        Request submission = new Request(Operation.SUBMIT, 0, 0, new Interval(0, 1), new Failure("BUSY", ""));
+    @ParameterizedTest
+    @CsvSource({"50, ", "2000, ADMISSION", "4000, "})
+    void aRefusalNeedsAnOpenQueryOrAFault(long refusalMs, @Nullable Guarantee expected) {
+        addQuery(createStatus(100, 60L));
+        addOutage(3000, 3500);
+        Request submission =
+                new Request(Operation.SUBMIT, 0, 0, new Interval(refusalMs, refusalMs), new Failure("BUSY", ""));
         queries.add(new QueryTrace(MixRunner.DASHBOARD, protocol, null, 0, null, null, List.of(submission)));
 
-        assertViolation(null);
+        assertViolation(expected);
     }
 
     @Test
@@ -171,10 +175,11 @@ class HistoryCheckerTest {
         assertViolation(Guarantee.NO_HANG);
     }
 
-    @Test
-    void aQueryThatCannotRunMustFailWithinThirtySeconds() {
-        addOutage(0, 50_000);
-        addQuery(createFetch(10, 30_010, new NotReady()), createFetch(30_010, 35_000, new Failure("WORKER_LOST", "")));
+    @ParameterizedTest
+    @CsvSource({"OUTAGE, worker-0, WORKER_LOST", "SIMULATOR, lookup-simulator-0, LOOKUP_FAILED"})
+    void aQueryThatCannotRunMustFailWithinThirtySeconds(Target target, String node, String code) {
+        faults.add(new Fault(Kind.KILL, target, List.of(node), new Interval(0, 50_000), null));
+        addQuery(createFetch(10, 30_010, new NotReady()), createFetch(30_010, 35_000, new Failure(code, "")));
 
         assertViolation(Guarantee.NO_HANG);
     }
