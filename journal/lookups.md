@@ -84,6 +84,24 @@ the codec and the transport, with no single frame above 6% of the profile.
 A later profile of all misses (500 to 670 ns a key at a load average of 36, one string column) was as flat: 20% locating
 slots, 9% rebuilding growing tables and 8% handling responses. No single change would reach 200 ns, and none was made.
 
+## Failures after an outage (V14)
+
+`bench faults` ran on 2 workers and 4 shared cores, while Redis was paused four times for 20 s; one run of each build.
+
+| build | queries that failed | of those, after Redis had resumed | the latest |
+| --- | --- | --- | --- |
+| Before | 250 | 99 | 3.6 s |
+| A timeout near the deadline leaves the connection open | 227 | 84 | 2.8 s |
+| And 32 requests in flight instead of 256 | 140 | 5 | 0.34 s |
+| And the timeout restarts at the store's first response | 136 | 2 | 0.22 s |
+
+The cause was a backlog. A worker had 65,000 commands in flight, and as many duplicates, and handled about 100,000 a second, so
+requests reached their fixed deadline while Redis answered others. Each timeout then closed the shared connection.
+
+Two guesses were wrong. Lettuce loses no command that is sent while its connection closes (0 of 4,800 requests). And a test at a tenth
+of the time scale, without the engine, made the first change look sufficient: 73 late failures became none. Reading found one
+more way to fail late, which is fixed too: a lookup far ahead of a slow client's rows kept its error until the client got there.
+
 ## Not tried
 
 - Not caching keys that a bulk query misses once, which would remove both table searches from the all-miss path.

@@ -124,7 +124,7 @@ up to 24 s in the first minute of a cluster without `node.warm_up` (seed 26). In
 | V11 | A Flight SQL stream ended as `CANCELLED`, which clients do not retry, at a coordinator's shutdown timeout | The registry cancelled its queries. After the first fix, gRPC still reset the streams of slow clients, whose status waited behind their rows | Fixed, with a test; the last runs of seeds 23 and 24 had no such stream at the timeout |
 | V12 | A dashboard failed with `WORKER_LOST` 15 s after all workers had returned | A ping timed out under overload, and the retry policy counted that as part of the earlier outage | Fixed; not seen again |
 | V13 | A restarted coordinator deadlocked for good | Both carrier threads held virtual threads that were pinned in class loading. They waited, through a platform thread, for a monitor whose next owner was an unmounted virtual thread | Mitigated with 256 carrier threads, which would all have to be pinned; not seen again |
-| V14 | One query failed with `LOOKUP_FAILED` 8 s after Redis had resumed from a pause of 20 s | Unknown; its lookup began during the pause and got no response | Open |
+| V14 | One query failed with `LOOKUP_FAILED` 8 s after Redis had resumed from a pause of 20 s | Requests reached a fixed deadline in the backlog of the pause; see [lookups](lookups.md) | Fixed, with tests |
 
 The warm-up that came with the fix of V5 has a cost. A worker with 2 cores now serves after 10 to 14 s instead of 3 to 5,
 which is longer than a query waits, so the same power loss of all workers failed 302 queries instead of 13. A query now

@@ -44,10 +44,11 @@ public final class LookupSettings {
             "5s");
     public static final Setting<Integer> MAX_IN_FLIGHT_REQUESTS = Setting.ofInteger(
             "lookup.max_in_flight_requests",
-            "Requests in flight from a worker to one shard. A quarter is reserved for short queries.",
+            "Requests in flight from a worker to one shard. A quarter is reserved for short queries. Default: 256, or 32"
+                    + " with Redis, which answers them in turn.",
             1,
             1 << 20,
-            _ -> 256);
+            configuration -> configuration.get(REDIS_FILE).isPresent() ? 32 : 256);
     public static final Setting<Integer> MAX_SMALL_REQUESTS = Setting.ofInteger(
             "lookup.max_small_requests",
             "Requests of less than an eighth of the store's batch size in flight from a worker to one shard, for one set"

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Repeats a call to the store until it succeeds or a deadline passes. An error is retried with exponential backoff. A
@@ -32,24 +33,24 @@ final class RetryingCall<T> {
     }
 
     private final Policy policy;
-    private final long deadlineNanos;
+    private final LongSupplier startNanos;
     private final Function<Duration, CompletableFuture<T>> attempt;
     private final CompletableFuture<T> result = new CompletableFuture<>();
 
-    private RetryingCall(Policy policy, long startNanos, Function<Duration, CompletableFuture<T>> attempt) {
+    private RetryingCall(Policy policy, LongSupplier startNanos, Function<Duration, CompletableFuture<T>> attempt) {
         this.policy = policy;
-        this.deadlineNanos = startNanos + policy.timeout().toNanos();
+        this.startNanos = startNanos;
         this.attempt = attempt;
     }
 
     /**
      * Returns the first successful result. The future fails with LOOKUP_FAILED or MEMORY_LIMIT_EXCEEDED.
      *
-     * @param startNanos the System.nanoTime from which the policy's timeout counts
+     * @param startNanos the System.nanoTime from which the policy's timeout counts; it may advance
      * @param attempt makes one attempt, given its timeout
      */
     static <T> CompletableFuture<T> start(
-            Policy policy, long startNanos, Function<Duration, CompletableFuture<T>> attempt) {
+            Policy policy, LongSupplier startNanos, Function<Duration, CompletableFuture<T>> attempt) {
         RetryingCall<T> call = new RetryingCall<>(policy, startNanos, attempt);
         call.startAttempt(FIRST_BACKOFF_NANOS);
         if (!call.result.isDone()) {
@@ -59,7 +60,7 @@ final class RetryingCall<T> {
     }
 
     private void startAttempt(long backoffNanos) {
-        long remainingNanos = deadlineNanos - System.nanoTime();
+        long remainingNanos = getRemainingNanos();
         if (remainingNanos <= 0) {
             failWithTimeout("no response");
             return;
@@ -84,7 +85,7 @@ final class RetryingCall<T> {
             result.completeExceptionally(failure);
         } else if (!code.isRetryable() && code != ErrorCode.DATA_CORRUPT) {
             fail("A lookup failed: " + failure.getMessage());
-        } else if (deadlineNanos - System.nanoTime() <= delayNanos) {
+        } else if (getRemainingNanos() <= delayNanos) {
             failWithTimeout(failure.getMessage());
         } else if (!result.isDone()) {
             scheduleAttempt(delayNanos, Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS));
@@ -104,6 +105,10 @@ final class RetryingCall<T> {
         } catch (RejectedExecutionException _) {
             fail("A lookup failed: the worker is stopping");
         }
+    }
+
+    private long getRemainingNanos() {
+        return startNanos.getAsLong() + policy.timeout().toNanos() - System.nanoTime();
     }
 
     private void failWithTimeout(String lastError) {

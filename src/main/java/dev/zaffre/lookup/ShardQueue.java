@@ -1,9 +1,12 @@
 package dev.zaffre.lookup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,8 @@ final class ShardQueue {
     @GuardedBy("this")
     private long byteCount;
 
+    private final AtomicReference<CompletableFuture<Long>> nextResponse =
+            new AtomicReference<>(new CompletableFuture<>());
     private volatile long lastResponseNanos = System.nanoTime();
 
     ShardQueue(int maxRequestCount, long maxByteCount) {
@@ -53,6 +58,12 @@ final class ShardQueue {
     /** Restarts the timeout of the queued requests, which counts only while the shard answers nothing. */
     void recordResponse() {
         lastResponseNanos = System.nanoTime();
+        nextResponse.getAndSet(new CompletableFuture<>()).complete(lastResponseNanos);
+    }
+
+    /** Returns a future for the {@link System#nanoTime} of the shard's next response. */
+    CompletableFuture<Long> getNextResponse() {
+        return requireNonNull(nextResponse.get());
     }
 
     synchronized int getInFlightRequestCount() {

@@ -57,8 +57,11 @@ final class StoreRequest {
         client.shardQueues().get(shardIndex).submitRequest(this);
     }
 
+    /** The timeout restarts once, at the shard's next response, so that a request outlasts the backlog of an outage. */
     void execute(long startNanos) {
-        var _ = RetryingCall.start(client.retryPolicy(), startNanos, this::sendAttempt)
+        CompletableFuture<Long> nextResponse =
+                client.shardQueues().get(shardIndex).getNextResponse();
+        var _ = RetryingCall.start(client.retryPolicy(), () -> nextResponse.getNow(startNanos), this::sendAttempt)
                 .whenComplete((unprocessedParts, failure) -> {
                     if (failure != null) {
                         parts.forEach(part -> part.group().fail(failure));

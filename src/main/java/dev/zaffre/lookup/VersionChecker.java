@@ -61,7 +61,7 @@ public final class VersionChecker {
         long startNanos = System.nanoTime();
         return Futures.collectResults(IntStream.range(0, source.getShardCount())
                 .mapToObj(shardIndex -> RetryingCall.start(
-                        retryPolicy, startNanos, timeout -> source.fetchVersion(tableName, shardIndex, timeout)))
+                        retryPolicy, () -> startNanos, timeout -> source.fetchVersion(tableName, shardIndex, timeout)))
                 .toList());
     }
 }

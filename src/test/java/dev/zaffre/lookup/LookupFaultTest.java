@@ -199,6 +199,23 @@ class LookupFaultTest {
     }
 
     @Test
+    void theTimeoutOfARequestInFlightRestartsWhenTheStoreAnswersAgain() throws InterruptedException {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "1s"));
+                Query query = fixture.startQuery(32)) {
+            query.addKeys(createKeys(0, 20));
+            List<Request> requests = store.awaitOpenRequests(2);
+            Thread.sleep(1_000);
+
+            store.requestAction = Request::answer;
+            requests.getFirst().answer();
+            requests.getLast().result.completeExceptionally(BUSY);
+
+            assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", createKeys(0, 20)));
+        }
+    }
+
+    @Test
     void failedVersionCheckFailsTheQueryInsteadOfServingTheCache() {
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "500ms"))) {
             fixture.runJoin(KEYS);

@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.redis;
 
+import com.google.common.base.Throwables;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -37,6 +38,7 @@ public final class RedisSource implements LookupSource {
     private final RedisConfiguration configuration;
     private final RedisConnector connector;
     private final List<TableSchema> schemas;
+    private volatile long lastReplyNanos = System.nanoTime();
 
     public RedisSource(RedisConfiguration configuration) {
         this.configuration = configuration;
@@ -76,7 +78,9 @@ public final class RedisSource implements LookupSource {
                 .thenCompose(open -> new HashReader(open, decoder.listFieldNames()).readHashes(decoder.getRedisKeys()))
                 .orTimeout(Math.max(timeout.toNanos(), MIN_CONNECTION_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS)
                 .whenComplete((_, failure) -> {
-                    if (failure != null && translateFailure(failure).getCode() != ErrorCode.INVALID_VALUE) {
+                    if (failure == null) {
+                        lastReplyNanos = System.nanoTime();
+                    } else if (mayBeBrokenConnection(failure)) {
                         connector.discardConnection(connection);
                     }
                 })
@@ -102,6 +106,13 @@ public final class RedisSource implements LookupSource {
                         ErrorCode.INVALID_CONFIGURATION,
                         "lookup.redis_file of this worker does not declare table %s as the coordinator's does"
                                 .formatted(projection.tableName())));
+    }
+
+    /** A recent reply shows that the connection to one server works. In a cluster, another node may be silent. */
+    private boolean mayBeBrokenConnection(Throwable failure) {
+        return (Throwables.getRootCause(failure) instanceof TimeoutException && !configuration.cluster())
+                ? System.nanoTime() - lastReplyNanos >= MIN_CONNECTION_TIMEOUT.toNanos()
+                : translateFailure(failure).getCode() != ErrorCode.INVALID_VALUE;
     }
 
     private ZaffreException translateFailure(Throwable failure) {
