@@ -90,3 +90,8 @@ A review found that the clock also let a catalog win that descends from no other
 like a new cluster, and after one `table add` the returning workers adopted its catalog and deleted every table. Such nodes
 cannot know of the absent ones, so a catalog now has the random id of its cluster, and catalogs with different ids never
 replace each other. `cluster start` also deleted a table whose source was gone; it now keeps it.
+
+Partitions showed that a coordinator other than the writer could answer from a replaced version. Asking a majority before each
+query would close that, for a round trip on every dashboard. Instead a change waits for each coordinator or its lease, one that
+missed a change plans its queries again, and one with a minority runs none. Exactly half must suffice, or two machines could not
+survive the loss of one. That case remains open, as does the moment between the two ends' expiry of a lease.

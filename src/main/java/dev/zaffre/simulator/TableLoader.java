@@ -51,12 +51,13 @@ final class TableLoader {
         }
         tableName = names[0];
         Path directory = dataDirectory.resolve(tableName);
-        if (!Files.isDirectory(directory)) {
-            throw createError("Lookup table " + tableName + " has no directory " + directory);
+        Path file = dataDirectory.resolve(tableName + ".parquet");
+        if (!Files.isDirectory(directory) && !Files.isRegularFile(file)) {
+            throw createError("Lookup table " + tableName + " has no directory " + directory + " and no file " + file);
         }
         this.shard = shard;
         this.memory = memory;
-        source = SourceTable.open(directory);
+        source = SourceTable.open(tableName, Files.isDirectory(directory) ? directory : file);
         columns = source.getColumns();
         keyIndex = findKeyColumn(tableName, columns, names[1]);
         format = new RowFormat(columns.stream().map(Column::type).toList(), memory);

@@ -264,7 +264,7 @@ final class CatalogPublisher {
     }
 
     /** Returns whether {@code workerIds} has at least one worker, and at least half of {@code voterIds}. */
-    private static boolean includesHalf(List<String> workerIds, List<String> voterIds) {
+    static boolean includesHalf(List<String> workerIds, List<String> voterIds) {
         return !workerIds.isEmpty() && 2 * listAbsent(workerIds, voterIds).size() <= voterIds.size();
     }
 

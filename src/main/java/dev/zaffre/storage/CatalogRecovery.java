@@ -5,6 +5,7 @@ import dev.zaffre.storage.replica.CatalogStore;
 import dev.zaffre.storage.replica.CatalogStore.StripeSources;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
+import dev.zaffre.storage.replica.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +61,29 @@ final class CatalogRecovery {
     /** Returns whether no worker of the current catalog can have a newer one. */
     boolean hasEveryReport() {
         return reportedWorkerIds.containsAll(pins.getCurrent().getState().workerIds());
+    }
+
+    /** Call it before the holdings get {@code report}. A newer catalog on a new connection did not wait for this node. */
+    void detectMissedCatalog(Connection connection, Report report) {
+        Worker known = holdings.findWorker(connection.getPeer().nodeId());
+        if ((known == null || !known.connection().equals(connection))
+                && report.generation() > pins.getCurrent().getState().generation()) {
+            pins.recordMissedCatalog(report.generation());
+        }
+    }
+
+    /** Returns whether a majority of the workers may have confirmed a change without this coordinator. */
+    boolean isCutOff() {
+        CatalogState state = pins.getCurrent().getState();
+        long maxGeneration = pins.getMissedGeneration() > state.generation() ? state.generation() : Long.MAX_VALUE;
+        Predicate<Worker> confirmsCatalog = worker -> worker.report().generation() <= maxGeneration;
+        return !holdings.hasWorker(confirmsCatalog.and(worker -> worker.report().reachesWriter()))
+                && !CatalogPublisher.includesHalf(
+                        holdings.listWorkers().stream()
+                                .filter(confirmsCatalog)
+                                .map(Worker::id)
+                                .toList(),
+                        state.workerIds());
     }
 
     /** Handles the report of a worker that has {@code generation}. Blocks while it copies a newer catalog. */

@@ -113,6 +113,16 @@ public final class CoordinatorStorage implements AutoCloseable {
         return new TableSnapshot(pins);
     }
 
+    /** Throws DATA_UNAVAILABLE while the writer can change tables without this coordinator. */
+    public void requireCurrentCatalog() {
+        if (!isWriter && recovery.isCutOff()) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "The coordinator's tables may be out of date: it reaches fewer than half of the workers, and none of those reaches "
+                            + writerId);
+        }
+    }
+
     /**
      * Returns the ids of the connected workers that report a copy of the file. If all assigned workers do, it returns
      * those, in the order of the manifest, because other copies are surplus and may be deleted. It takes no lock.
@@ -145,10 +155,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         FileTransfer.registerHandler(transport, directory, executor);
         transport.registerHandler(StorageMessages.REPORT, (connection, report, _) -> {
             requireSameCluster(connection, report);
-            if (holdings.findWorker(connection.getPeer().nodeId()) == null
-                    && report.generation() > store.getState().generation()) {
-                pins.recordMissedCatalog(report.generation());
-            }
+            recovery.detectMissedCatalog(connection, report);
             // On the event loop, so that the reports of one worker apply in order.
             holdings.addReport(connection, report);
             return CompletableFuture.supplyAsync(() -> Response.of(answerReport(connection, report)), executor);

@@ -68,7 +68,7 @@ public final class SourceTable {
     }
 
     /** {@code source} is a directory or one file. */
-    static SourceTable open(String name, Path source) {
+    public static SourceTable open(String name, Path source) {
         List<Path> paths = listFiles(source);
         Path directory = Files.isDirectory(source) ? source : source.resolveSibling("");
         if (paths.isEmpty()) {

@@ -46,6 +46,10 @@ final class TablePins {
         missedGeneration.accumulateAndGet(generation, Math::max);
     }
 
+    long getMissedGeneration() {
+        return missedGeneration.get();
+    }
+
     /** Returns whether a catalog of {@link #recordMissedCatalog} has replaced {@code tables}. */
     boolean precedesMissedCatalog(TableSet tables) {
         return tables.getState().generation()

@@ -150,8 +150,7 @@ class LookupSimulatorTest {
 
         int port = shards.getFirst().getRpcAddress().port();
         shards.removeFirst().close();
-        Path table = Files.createDirectory(newDirectory.resolve("profiles"));
-        Files.copy(dataDirectory.resolve("updated/data.parquet"), table.resolve("data.parquet"));
+        Files.copy(dataDirectory.resolve("updated/data.parquet"), newDirectory.resolve("profiles.parquet"));
         shards.add(new LookupSimulator(
                 TestNodes.createOptions("store", port, null, Map.of()), newDirectory, List.of("profiles:id"), 0, 1));
 

@@ -4,6 +4,7 @@ import static dev.zaffre.storage.StorageCluster.WRITER;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -15,12 +16,15 @@ import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -262,6 +266,33 @@ class ReplicationTest {
 
         cluster.startCoordinator("coordinator-1");
         waitUntil("unneeded copies are deleted", () -> countCopies() == 2 * FILE_COUNT);
+    }
+
+    @Test
+    void aCoordinatorNeedsHalfOfTheWorkersOrOneThatReachesTheWriter() {
+        cluster.startNodes(3);
+        CoordinatorStorage reader = cluster.startCoordinator("coordinator-1");
+        cluster.stopNode("worker-1");
+        cluster.stopNode("worker-2");
+        reader.requireCurrentCatalog();
+
+        cluster.stopNode(WRITER);
+        waitUntil("the coordinator refuses", () -> catchThrowable(reader::requireCurrentCatalog) != null);
+
+        cluster.startWorker("worker-1");
+        reader.requireCurrentCatalog();
+    }
+
+    @Test
+    void aWorkerThatRejoinsBeforeItIsDroppedRevealsAMissedChange() {
+        cluster.startNodes(3);
+        new LocalImport(Map.of("worker-0", cluster.getNodeDirectory("worker-0")), List.of(), 1)
+                .importTables(cluster.getDataDirectory(), Set.of());
+
+        try (TableSnapshot snapshot = cluster.getWriter().pinTables();
+                Transport _ = cluster.replaceWorker("worker-0")) {
+            assertThat(snapshot.mayBeStale()).isTrue();
+        }
     }
 
     @Test

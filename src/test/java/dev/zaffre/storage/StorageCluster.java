@@ -130,10 +130,18 @@ final class StorageCluster implements AutoCloseable {
                 .connect(coordinators.get(WRITER).transport().getAddress())
                 .call(
                         StorageMessages.REPORT,
-                        new StorageMessages.Report(transport.getAddress(), 0, 0, 0, Set.of(), Set.of()),
+                        new StorageMessages.Report(transport.getAddress(), 0, 0, 0, true, Set.of(), Set.of()),
                         Duration.ofSeconds(30))
                 .join();
         return transport;
+    }
+
+    /** Starts a worker again while the coordinators still have the connections of its last process, which it returns. */
+    Transport replaceWorker(String id) {
+        Worker previous = workers.get(id);
+        previous.storage().close();
+        startWorker(id);
+        return previous.transport();
     }
 
     void waitUntilCaughtUp(String workerId) {

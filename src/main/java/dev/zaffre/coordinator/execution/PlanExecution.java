@@ -188,6 +188,9 @@ final class PlanExecution {
         boolean hasRequiredWorker = plan.fragments().stream().anyMatch(fragment -> fragment.requiredWorkerId() != null);
         ClusterView view = services.views().getView(needsCurrentView || hasRequiredWorker);
         AttemptPlacement placement = services.planner().placeAttempt(request, view, small);
+        if (request.plan().requiresWorkers()) {
+            services.storage().requireCurrentCatalog();
+        }
         TaskLayout layout = placement.layout();
         retries.recordAttempt(placement.workers());
         LookupVersions lookupVersions = scope.await(services.lookupVersions()

@@ -98,7 +98,10 @@ public final class Reconciler {
     }
 
     public CompletableFuture<?> addCoordinator(Connection coordinator) {
-        return reporter.addCoordinator(coordinator).thenRun(this::requestRound);
+        return reporter.addCoordinator(coordinator).thenRun(() -> {
+            requestRound();
+            coordinator.addCloseListener(this::requestRound);
+        });
     }
 
     public void requestRound() {
@@ -160,6 +163,7 @@ public final class Reconciler {
                 state.clusterId(),
                 state.generation(),
                 catalog.getReservedGeneration(),
+                reporter.reachesWriter(),
                 files.listHeldFileIds(),
                 files.listDamagedFileIds());
     }

@@ -53,6 +53,7 @@ public final class StorageMessages {
             long clusterId,
             long generation,
             long reservedGeneration,
+            boolean reachesWriter,
             Set<Long> heldFileIds,
             Set<Long> damagedFileIds) {}
 
