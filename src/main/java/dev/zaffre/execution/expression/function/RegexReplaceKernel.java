@@ -56,18 +56,21 @@ final class RegexReplaceKernel implements Kernel {
     }
 
     private void appendReplacement(String input, Matcher matcher) {
-        for (int index = 0; index < replacement.length(); index++) {
-            int escaped = replacement.charAt(index) == '\\' && index + 1 < replacement.length()
-                    ? replacement.charAt(index + 1)
-                    : 0;
+        int copiedEnd = 0;
+        int escapeIndex = replacement.indexOf('\\');
+        while (escapeIndex >= 0 && escapeIndex + 1 < replacement.length()) {
+            char escaped = replacement.charAt(escapeIndex + 1);
             int group = "&123456789".indexOf(escaped);
-            if (group < 0) {
-                appendText(replacement, index, index + 1);
-            } else if (group <= matcher.groupCount()) {
+            if (group >= 0 || escaped == '\\') {
+                appendText(replacement, /* start= */ copiedEnd, /* end= */ escapeIndex);
+                copiedEnd = escapeIndex + (group >= 0 ? 2 : 1);
+            }
+            if (group >= 0 && group <= matcher.groupCount()) {
                 appendText(input, matcher.start(group), matcher.end(group));
             }
-            index += group >= 0 || escaped == '\\' ? 1 : 0;
+            escapeIndex = replacement.indexOf('\\', escapeIndex + 2);
         }
+        appendText(replacement, copiedEnd, replacement.length());
     }
 
     private void appendText(String text, int start, int end) {
