@@ -23,8 +23,7 @@ public final class Listener implements AutoCloseable {
 
     /** {@code protocol} names the threads, and the port in error messages. */
     public Listener(String protocol, InetSocketAddress address, int threadCount, Consumer<Channel> initializer) {
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("zaffre-" + protocol, true), NioIoHandler.newFactory());
+        eventLoops = createEventLoops("zaffre-" + protocol, threadCount);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
@@ -42,6 +41,12 @@ public final class Listener implements AutoCloseable {
                     binding.cause());
         }
         serverChannel = binding.channel();
+    }
+
+    /** Starts event loops on daemon threads whose names begin with {@code name}. */
+    public static EventLoopGroup createEventLoops(String name, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 
     static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

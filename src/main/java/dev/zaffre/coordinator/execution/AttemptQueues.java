@@ -1,5 +1,8 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,12 +25,25 @@ final class AttemptQueues {
     private static final long MIN_BACKOFF_MILLIS = 20;
 
     private final int minRunningCount;
+    private final Duration maxWait;
     private final TurnQueue runs = new TurnQueue(MAX_RUN_TURN);
     private final TurnQueue retries = new TurnQueue(MAX_RETRY_TURN);
 
     /** Creates the queues of one size class, of which a large cluster runs {@code minRunningCount} attempts. */
-    AttemptQueues(int minRunningCount) {
+    AttemptQueues(int minRunningCount, Duration maxWait) {
         this.minRunningCount = minRunningCount;
+        this.maxWait = maxWait;
+    }
+
+    /** Throws BUSY while an admitted query has waited for its turn for longer than {@code maxWait}. */
+    void checkCapacity() {
+        Duration wait = runs.getLongestWait();
+        if (wait.compareTo(maxWait) > 0) {
+            throw new ZaffreException(
+                    ErrorCode.BUSY,
+                    "Admitted queries of this size have waited " + wait.toSeconds()
+                            + " s for the workers, which exceeds " + SchedulingSettings.MAX_QUEUE_WAIT.key());
+        }
     }
 
     /** Returns a future that completes when an attempt may start. Its turn lasts until {@code end}. */

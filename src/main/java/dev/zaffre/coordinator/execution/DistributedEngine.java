@@ -22,6 +22,7 @@ import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.storage.CoordinatorStorage;
 import dev.zaffre.storage.TableSnapshot;
 import dev.zaffre.transport.Transport;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             Metrics metrics) {
         ImageDirectory images = new ImageDirectory(
                 transport, configuration, metrics, this::runSharedBuild, () -> listLiveWorkers(membership));
+        Duration maxQueueWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
         services = new ExecutionServices(
                 storage,
                 images,
@@ -50,8 +52,8 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new AttemptPlanner(storage, configuration),
                 new AttemptRunner(transport, host, membership),
                 new MemoryShortage(),
-                new AttemptQueues(configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES)),
-                new AttemptQueues(configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES)));
+                new AttemptQueues(configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES), maxQueueWait),
+                new AttemptQueues(configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES), maxQueueWait));
         catalog = new ClusterCatalog(lookups, images, membership);
         planner = new QueryPlanner(catalog, configuration);
     }

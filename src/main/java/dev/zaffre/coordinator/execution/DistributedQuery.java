@@ -70,7 +70,7 @@ final class DistributedQuery implements PreparedQuery {
 
     @Override
     public void checkCapacity() {
-        services.memoryShortage().checkCapacity(execution.isSmall());
+        execution.checkCapacity();
     }
 
     @Override

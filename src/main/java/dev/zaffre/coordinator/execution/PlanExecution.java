@@ -69,8 +69,10 @@ final class PlanExecution {
         queues = small ? services.smallQueues() : services.largeQueues();
     }
 
-    boolean isSmall() {
-        return small;
+    /** Throws BUSY if the workers cannot take another plan of this size soon. */
+    void checkCapacity() {
+        services.memoryShortage().checkCapacity(small);
+        queues.checkCapacity();
     }
 
     /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */

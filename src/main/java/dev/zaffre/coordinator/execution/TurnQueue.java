@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets a limited number of callers proceed at a time, in order of arrival. Thread-safe. */
 final class TurnQueue {
-    private record Turn(CompletableFuture<Void> start, CompletableFuture<?> end) {}
+    private record Turn(CompletableFuture<Void> start, CompletableFuture<?> end, long arrivalNanos) {}
 
     private final Duration maxTurn;
 
@@ -30,13 +30,19 @@ final class TurnQueue {
 
     /** Returns a future that completes when the caller's turn starts. The turn lasts until {@code end} completes in any way. */
     CompletableFuture<Void> awaitTurn(int currentLimit, CompletableFuture<?> end) {
-        Turn turn = new Turn(new CompletableFuture<>(), end);
+        Turn turn = new Turn(new CompletableFuture<>(), end, System.nanoTime());
         synchronized (this) {
             limit = currentLimit;
             waitingTurns.add(turn);
         }
         startTurns();
         return turn.start();
+    }
+
+    /** Returns how long the first caller in the queue has waited; zero if none waits. */
+    synchronized Duration getLongestWait() {
+        Turn first = waitingTurns.peek();
+        return first == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - first.arrivalNanos());
     }
 
     private void startTurns() {

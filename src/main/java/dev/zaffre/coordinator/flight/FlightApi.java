@@ -8,6 +8,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.transport.Listener;
 import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.http.HttpServer;
 import dev.zaffre.transport.tls.TlsIdentity;
@@ -15,11 +16,8 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,7 +46,7 @@ public final class FlightApi implements AutoCloseable {
     /** Flight's unary calls block until they have their answer, so each runs on a virtual thread. */
     private final ExecutorService callExecutor = Executors.newVirtualThreadPerTaskExecutor();
 
-    private final EventLoopGroup acceptorLoop = createEventLoops("flight-acceptor", 1);
+    private final EventLoopGroup acceptorLoop = Listener.createEventLoops("flight-acceptor", 1);
     private final EventLoopGroup connectionLoops;
     private final ResultSender sender;
     private final FlightServer server;
@@ -58,7 +56,8 @@ public final class FlightApi implements AutoCloseable {
     public FlightApi(
             NodeOptions options, int port, Authenticator authenticator, QueryRegistry registry, QueryCatalog catalog) {
         GRPC_STREAM_LOGGER.setLevel(Level.SEVERE);
-        connectionLoops = createEventLoops("flight", 2 * options.configuration().get(NodeSettings.CPU_COUNT));
+        connectionLoops =
+                Listener.createEventLoops("flight", 2 * options.configuration().get(NodeSettings.CPU_COUNT));
         // It is never closed, because the sockets release their buffers asynchronously.
         BufferAllocator allocator = new RootAllocator();
         sender = new ResultSender(registry, allocator, options.configuration());
@@ -108,11 +107,6 @@ public final class FlightApi implements AutoCloseable {
         var _ = acceptorLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         callExecutor.close();
         sender.close();
-    }
-
-    private static EventLoopGroup createEventLoops(String name, int threadCount) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 
     private void configureConnections(NettyServerBuilder grpc, Configuration configuration) {

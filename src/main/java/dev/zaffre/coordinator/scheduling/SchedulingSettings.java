@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.scheduling;
 
 import dev.zaffre.common.Setting;
+import java.time.Duration;
 import java.util.List;
 
 /** The shape of a query's tasks. */
@@ -44,8 +45,19 @@ public final class SchedulingSettings {
             100_000,
             _ -> 4);
 
+    public static final Setting<Duration> MAX_QUEUE_WAIT = Setting.ofDuration(
+            "coordinator.max_queue_wait",
+            "While a query has waited this long for its turn to run, new queries of its size class are BUSY.",
+            "1m");
+
     public static final List<Setting<?>> ALL = List.of(
-            RUNNING_SMALL_QUERIES, RUNNING_LARGE_QUERIES, MAX_LISTED_SPLITS, FAN_IN, MAX_PARTITIONS, ROWS_PER_TASK);
+            MAX_QUEUE_WAIT,
+            RUNNING_SMALL_QUERIES,
+            RUNNING_LARGE_QUERIES,
+            MAX_LISTED_SPLITS,
+            FAN_IN,
+            MAX_PARTITIONS,
+            ROWS_PER_TASK);
 
     private SchedulingSettings() {}
 }
