@@ -71,11 +71,10 @@ public final class ControlMessages {
      *
      * @param memoryPressure asks for as few tasks as possible
      * @param stopping asks for no work that another worker could do
-     * @param scanNanos the recent mean time of the worker's part of a small query
      */
     public record Heartbeat(
-            boolean memoryPressure, boolean stopping, long taskCount, long memoryBytes, long scanNanos) {
-        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, 0);
+            boolean memoryPressure, boolean stopping, long taskCount, long memoryBytes, ScanTimes scans) {
+        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, ScanTimes.NONE);
 
         /** Returns whether the coordinator would place work differently than after {@code previous}. */
         public boolean changesPlacement(Heartbeat previous) {

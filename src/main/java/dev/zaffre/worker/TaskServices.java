@@ -11,4 +11,4 @@ record TaskServices(
         DataServices data,
         MemoryAdmission admission,
         PeerMonitor monitor,
-        ScanLatency scanLatency) {}
+        ScanTimer scanTimer) {}

@@ -49,9 +49,9 @@ public final class Worker implements Node {
         // The coordinator's detector goes first, because it knows whether moving a query is safe.
         Duration peerTimeout =
                 configuration.get(DispatchSettings.SUSPICION_TIMEOUT).multipliedBy(2);
-        ScanLatency scanLatency = new ScanLatency();
+        ScanTimer scanTimer = new ScanTimer();
         AttemptRegistry attempts = new AttemptRegistry(new TaskServices(
-                transport, host, services, admission, new PeerMonitor(transport, peerTimeout), scanLatency));
+                transport, host, services, admission, new PeerMonitor(transport, peerTimeout), scanTimer));
         transport.start();
 
         Duration heartbeatInterval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
@@ -61,7 +61,7 @@ public final class Worker implements Node {
                 shutdown.isStopping(),
                 admission.getTaskCount(),
                 queryPool.getUsedBytes(),
-                scanLatency.getMeanNanos());
+                scanTimer.getTimes());
         Join join = new Join(transport.getAddress(), threadCount, queryPool.getLimit());
         WorkerStorage storage = services.storage();
         List<CoordinatorLink> links = options.coordinators().stream()

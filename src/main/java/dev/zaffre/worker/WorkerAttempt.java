@@ -142,7 +142,8 @@ final class WorkerAttempt {
         var _ = attempt.getEnd().whenComplete((_, _) -> services.admission().release(taskCount));
         if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
             var _ = attempt.getEnd()
-                    .thenRun(() -> services.scanLatency().recordSample(System.nanoTime() - arrivalNanos));
+                    .thenRun(() -> services.scanTimer()
+                            .recordScan(arrivalNanos, attempt.getUsage().cpuNanos()));
         }
         var _ = attempt.start().exceptionally(failure -> {
             ZaffreException cause = ZaffreException.from(failure);

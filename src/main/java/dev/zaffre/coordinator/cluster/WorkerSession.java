@@ -3,12 +3,15 @@ package dev.zaffre.coordinator.cluster;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.dispatch.ScanTimes;
 import dev.zaffre.transport.Connection;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** One worker process, for as long as its connection to this coordinator lasts. */
 public final class WorkerSession {
@@ -31,6 +34,8 @@ public final class WorkerSession {
     private long silentNanos;
     private long recentDelayNanos;
     private volatile boolean suspect;
+    private volatile long avoidedUntilNanos = joinedNanos;
+    private volatile boolean avoided;
     private volatile Heartbeat heartbeat = Heartbeat.IDLE;
 
     public WorkerSession(Connection connection, Join join, Predicate<String> isDrained) {
@@ -90,8 +95,20 @@ public final class WorkerSession {
         }
     }
 
-    public long getScanNanos() {
-        return heartbeat.scanNanos();
+    public ScanTimes getScanTimes() {
+        return heartbeat.scans();
+    }
+
+    /** Returns the median of {@code measure} over {@code workers}, or 0 if there is none. */
+    public static long computeMedian(List<WorkerSession> workers, ToLongFunction<WorkerSession> measure) {
+        long[] values = workers.stream().mapToLong(measure).sorted().toArray();
+        return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+    }
+
+    /** Makes new work avoid this worker until {@code endNanos}. */
+    void avoidUntil(long endNanos) {
+        avoidedUntilNanos = endNanos;
+        avoided = true;
     }
 
     public long getJoinNanos() {
@@ -126,6 +143,7 @@ public final class WorkerSession {
         brokenLinks
                 .entrySet()
                 .removeIf(link -> link.getKey().isLost() || System.nanoTime() - link.getValue() > BROKEN_LINK_NANOS);
+        avoided = System.nanoTime() - avoidedUntilNanos < 0;
         if (silence.isZero()) {
             // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
             recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));
@@ -135,7 +153,7 @@ public final class WorkerSession {
     }
 
     private WorkerSummary.State getState() {
-        if (!isResponsive()) {
+        if (avoided || !isResponsive()) {
             return WorkerSummary.State.SUSPECT;
         }
         if (heartbeat.stopping()) {

@@ -6,7 +6,7 @@ public record WorkerSummary(
     /** Only an ACTIVE worker gets work that another could do. */
     public enum State {
         ACTIVE,
-        /** Silent, or cut off from other workers. */
+        /** Silent, cut off from other workers, or many times slower than they are. */
         SUSPECT,
         DRAINED,
         /** Finishing its tasks after SIGTERM. */

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,7 @@ public final class ClusterView {
         this.id = id;
         this.members = members;
         members.forEach(member -> indexesById.put(member.getId(), indexesById.size()));
-        medianJoinNanos = computeMedian(members.stream().mapToLong(WorkerSession::getJoinNanos));
+        medianJoinNanos = WorkerSession.computeMedian(members, WorkerSession::getJoinNanos);
     }
 
     public long getId() {
@@ -97,18 +97,12 @@ public final class ClusterView {
     }
 
     private byte[] findSlowWorkers() {
-        long[] scanNanos =
-                members.stream().mapToLong(WorkerSession::getScanNanos).toArray();
-        double maxNanos = computeMedian(LongStream.of(scanNanos)) * SLOW_FACTOR;
+        ToLongFunction<WorkerSession> latency = member -> member.getScanTimes().latencyNanos();
+        double maxNanos = WorkerSession.computeMedian(members, latency) * SLOW_FACTOR;
         BitSet indexes = new BitSet();
-        IntStream.range(0, scanNanos.length)
-                .filter(index -> scanNanos[index] > maxNanos)
+        IntStream.range(0, members.size())
+                .filter(index -> latency.applyAsLong(members.get(index)) > maxNanos)
                 .forEach(indexes::set);
         return indexes.toByteArray();
-    }
-
-    private static long computeMedian(LongStream values) {
-        long[] sorted = values.sorted().toArray();
-        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 }
