@@ -67,6 +67,10 @@ public record Type(Kind kind, int precision, int scale) {
         return kind == Kind.TINYINT || kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
     }
 
+    public boolean isExactNumeric() {
+        return isInteger() || kind == Kind.DECIMAL;
+    }
+
     /** Returns the SQL spelling. */
     @Override
     public String toString() {

@@ -70,6 +70,7 @@ class ExpectedValueTest {
                         + " FROM numbers a WHERE n < 101",
                 "SELECT (SELECT sum(a.n) FILTER (WHERE b.n < 2) FROM numbers b) = 10 FROM numbers a WHERE n = 5",
                 "(SELECT n = 2 FROM numbers ORDER BY n LIMIT 3) ORDER BY 1 DESC LIMIT 1",
+                "SELECT ('a' || 'b') || 1 + (2 * 3) || 'c' = 'ab7c'",
                 "SELECT regexp_replace('ab', '(a)', '😀\\1\\\\1\\x\\&\\') = '😀a\\1\\xa\\b'",
                 "WITH t AS (SELECT n FROM numbers LIMIT 9) SELECT count(*) = 9 FROM t a JOIN t b USING (n)",
                 "SELECT bool_and(CASE WHEN n < 0 THEN (SELECT n FROM numbers) ELSE 1 END = 1) FROM numbers",

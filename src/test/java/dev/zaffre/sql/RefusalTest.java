@@ -68,6 +68,11 @@ class RefusalTest {
     }
 
     @Test
+    void parenthesizedConcatenationIsNotANumber() {
+        assertRefused("SELECT ('1' || '2') * 2", ErrorCode.INVALID_SQL, "needs a cast");
+    }
+
+    @Test
     void positionsReferToTheOriginalText() {
         assertRefused(
                 "SELECT '😀'::text, -- comment\n  '😀'::text, missing FROM sales",

@@ -195,7 +195,7 @@ final class AggregateBinder {
         }
         Type type = number.value.type();
         boolean isExact =
-                Types.isExact(type) && Types.countIntegerDigits(type) + type.scale() <= MAX_EXACT_VARIANCE_DIGITS;
+                type.isExactNumeric() && Types.countIntegerDigits(type) + type.scale() <= MAX_EXACT_VARIANCE_DIGITS;
         Input argument = number.map(
                 value -> cast(value, isExact ? Type.decimal(MAX_EXACT_VARIANCE_DIGITS, type.scale()) : Type.DOUBLE));
         Expression divisor = subtract(argument.count(), toLiteral(name.endsWith("_pop") ? 0 : 1));

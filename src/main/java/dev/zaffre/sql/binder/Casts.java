@@ -88,7 +88,7 @@ final class Casts {
                             && String.valueOf(literal.text()).matches("[+-]?\\d{1,19}(\\.\\d{1,19})?")
                     ? Coercions.adapt(value, Type.INTEGER).type()
                     : value.type();
-            return Types.isExact(source)
+            return source.isExactNumeric()
                     ? Types.createDecimal(Types.countIntegerDigits(source), source.scale())
                     : Type.decimal(Type.MAX_PRECISION, DEFAULT_SCALE);
         }

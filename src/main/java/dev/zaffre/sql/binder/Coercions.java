@@ -45,7 +45,7 @@ final class Coercions {
             return value;
         }
         String text = Objects.requireNonNullElse(literal.text(), "").strip();
-        if (Types.isExact(otherType) && text.matches("[+-]?(\\d{1,38}(\\.\\d{0,38})?|\\.\\d{1,38})")) {
+        if (otherType.isExactNumeric() && text.matches("[+-]?(\\d{1,38}(\\.\\d{0,38})?|\\.\\d{1,38})")) {
             BigDecimal number = new BigDecimal(text);
             Literal decimal = Literal.of(
                     Types.createDecimal(Math.max(0, number.precision() - number.scale()), number.scale()), number);
@@ -85,7 +85,7 @@ final class Coercions {
     /** Returns two operands that are compatible, as {@link ScalarFunction} defines it. */
     static List<Expression> makeCompatible(Expression left, Expression right) {
         List<Expression> operands = List.of(adapt(left, right.type()), adapt(right, left.type()));
-        return operands.stream().allMatch(operand -> Types.isExact(operand.type())) ? operands : unify(operands);
+        return operands.stream().allMatch(operand -> operand.type().isExactNumeric()) ? operands : unify(operands);
     }
 
     static Expression compare(ScalarFunction operator, Expression left, Expression right) {

@@ -18,7 +18,6 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.Types;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -82,7 +81,7 @@ final class Functions {
         defineOnNumber("abs", number -> call(ScalarFunction.ABS, number.type(), number));
         defineOnNumber(
                 "sign",
-                number -> call(ScalarFunction.SIGN, Types.isExact(number.type()) ? INTEGER : number.type(), number));
+                number -> call(ScalarFunction.SIGN, number.type().isExactNumeric() ? INTEGER : number.type(), number));
         defineOnNumber("floor", number -> Arithmetic.bindIntegerPart(ScalarFunction.FLOOR, number));
         defineOnNumber("ceil ceiling", number -> Arithmetic.bindIntegerPart(ScalarFunction.CEILING, number));
         defineOnNumber("degrees", number -> scale(number, 180 / Math.PI));

@@ -77,7 +77,7 @@ public final class Comparisons {
         if (!(right instanceof Literal literal)) {
             return comparison;
         }
-        if (Types.isExact(left.type()) && !left.type().equals(literal.type())) {
+        if (left.type().isExactNumeric() && !left.type().equals(literal.type())) {
             Literal converted = convertExactly(literal, left.type());
             return converted == null ? comparison : test(operator, left, converted);
         }

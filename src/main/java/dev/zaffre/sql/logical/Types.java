@@ -11,16 +11,12 @@ import org.jspecify.annotations.Nullable;
 public final class Types {
     private Types() {}
 
-    public static boolean isExact(Type type) {
-        return type.isInteger() || type.kind() == Type.Kind.DECIMAL;
-    }
-
     public static boolean isApproximate(Type type) {
         return type.kind() == Type.Kind.REAL || type.kind() == Type.Kind.DOUBLE;
     }
 
     public static boolean isNumeric(Type type) {
-        return isExact(type) || isApproximate(type);
+        return type.isExactNumeric() || isApproximate(type);
     }
 
     public static boolean isTemporal(Type type) {
@@ -66,7 +62,7 @@ public final class Types {
         if (first.isInteger() && second.isInteger()) {
             return first.kind().compareTo(second.kind()) > 0 ? first : second;
         }
-        if (isExact(first) && isExact(second)) {
+        if (first.isExactNumeric() && second.isExactNumeric()) {
             return createDecimal(
                     Math.max(countIntegerDigits(first), countIntegerDigits(second)),
                     Math.max(first.scale(), second.scale()));
@@ -84,7 +80,7 @@ public final class Types {
 
     /** Returns whether a cast from {@code source} to {@code target} cannot fail. */
     public static boolean isWidening(Type source, Type target) {
-        if (isExact(source) && isExact(target)) {
+        if (source.isExactNumeric() && target.isExactNumeric()) {
             return target.scale() >= source.scale() && getMaximum(target).compareTo(getMaximum(source)) >= 0;
         }
         return target.equals(Type.VARCHAR) || target.equals(findCommonType(source, target));

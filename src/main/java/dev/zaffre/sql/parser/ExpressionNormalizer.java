@@ -100,9 +100,24 @@ final class ExpressionNormalizer {
             case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
             case LITERAL_CHAIN -> throw source.getToken(call.operand(1)).createSyntaxError();
             case PLUS, MINUS, TIMES, DIVIDE, MOD ->
-                createArithmetic(name, call, normalize(call.operand(0)), normalize(call.operand(1)));
+                createArithmetic(
+                        name,
+                        call,
+                        normalizeArithmeticOperand(call.operand(0)),
+                        normalizeArithmeticOperand(call.operand(1)));
             default -> normalizeFunction(name, call);
         };
+    }
+
+    /** Parentheses leave no node, but they extend the position of a call. */
+    private SqlNode normalizeArithmeticOperand(SqlNode operand) {
+        if (operand instanceof SqlCall call
+                && call.getOperator().getName().equals("||")
+                && !call.getParserPosition().startsAt(call.operand(0).getParserPosition())) {
+            throw source.getPosition(call)
+                    .createError(ErrorCode.INVALID_SQL, "The result of || needs a cast for arithmetic");
+        }
+        return normalize(operand);
     }
 
     /** Calcite gives || the precedence of *, and PostgreSQL one below +. Arithmetic on its result is never valid. */

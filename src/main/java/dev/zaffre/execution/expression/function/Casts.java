@@ -22,16 +22,16 @@ final class Casts {
     static Kernel createKernel(Call call) {
         Type source = call.arguments().getFirst().type();
         Type target = call.type();
-        boolean isSourceExact = ExactResult.isExact(source) || (source.kind() == Kind.BOOLEAN && target.isInteger());
+        boolean isSourceExact = source.isExactNumeric() || (source.kind() == Kind.BOOLEAN && target.isInteger());
         if (source.kind() == Kind.VARCHAR) {
             return new ParseKernel(target);
         } else if (target.kind() == Kind.VARCHAR) {
             return invocation -> formatValues(invocation, source);
-        } else if (isSourceExact && ExactResult.isExact(target)) {
+        } else if (isSourceExact && target.isExactNumeric()) {
             return new ExactUnaryKernel(call);
         } else if (isSourceExact && target.getLayout() == Layout.DOUBLE) {
             return invocation -> convertExactToFloating(invocation, source.scale(), target);
-        } else if (source.getLayout() == Layout.DOUBLE && ExactResult.isExact(target)) {
+        } else if (source.getLayout() == Layout.DOUBLE && target.isExactNumeric()) {
             return invocation -> convertFloatingToExact(invocation, source, target);
         } else if (source.getLayout() == Layout.DOUBLE && target.getLayout() == Layout.DOUBLE) {
             return invocation -> convertFloating(invocation, target);

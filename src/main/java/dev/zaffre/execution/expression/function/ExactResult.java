@@ -33,10 +33,6 @@ final class ExactResult {
         minimum = type.kind() == Kind.DECIMAL ? -maximum : -maximum - 1;
     }
 
-    static boolean isExact(Type type) {
-        return type.isInteger() || type.kind() == Kind.DECIMAL;
-    }
-
     int getScale() {
         return type.scale();
     }
