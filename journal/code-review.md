@@ -1,9 +1,9 @@
 # Code review
 
-A review, by a model that had not written the code, of dispatch, scheduling, exchanges and the worker, then of the files that
-had changed since the first release, except the SQL planner and most kernels. Figures are from a heavily shared machine.
+Two reviews, each by a model that had not written the code. The first read dispatch, scheduling, exchanges and the worker. The
+[second](#planner-kernels-and-storage) read the planner, the kernels, storage and the spool. Figures are from a heavily shared machine.
 
-## Defects
+## Dispatch, scheduling and exchanges
 
 | finding | how it was found | fix |
 | --- | --- | --- |
@@ -27,6 +27,42 @@ No way to a wrong answer was found. These arguments are not obvious from the cod
 
 Known and unchanged: when a relay misses the 1 s limit of a release, the direct releases that follow find no attempt on the
 workers that it has reached, and are answered at once. `worker_cpu_ms` and `released_after_ms` of that query are then too low.
+
+## Planner, kernels and storage
+
+The second review read all of `sql`, `plan`, `execution/{expression,aggregate,sort,spill}`, `columnar`, `storage` and `spool`. It
+then read the changes to the engine that were made meanwhile, such as batched messages, packed frames and partitioned joins, and
+found no race in them. It did not read `cli`, `bench` or the clients. Each finding below was reproduced on a local cluster.
+
+| finding | fix |
+| --- | --- |
+| A writer and one worker with empty disks founded a catalog that replaced the real one, and the returning workers deleted every table | A [cluster id](storage.md) |
+| `cluster start` deleted a stored table whose source was gone | It keeps the table |
+| A subquery was joined to a second evaluation of its outer rows. A sum of DOUBLE values differs between evaluations, so 1,466 of 3,001 rows were wrong | `Repeatability` finds such inputs |
+| A comma bound tighter than `RIGHT`, `FULL`, `NATURAL` and `USING` joins | The join moves below the comma |
+| An aggregate of outer columns alone was computed in the subquery | `UNSUPPORTED` |
+| Repeated sets of `ROLLUP` and `CUBE` were dropped | `GroupingSets` |
+| `x ISNULL` and `x NOTNULL` were read as aliases | They are operators |
+| `TIMESTAMP(p)` did not round, `log(10, 1000)` was not 3, and `INTERVAL '1.1 year'` differed from PostgreSQL | As in PostgreSQL |
+| `ILIKE` with a letter as its `ESCAPE` matched wrongly | `UNSUPPORTED` |
+| `('1' \|\| '2') * 2` lost its parentheses and returned `'14'` | `INVALID_SQL` |
+| An exact variance overflowed at 16 million values of 12 digits | Deviations are summed around the rounded mean |
+| Before its release, a partitioned join turned some values of a nullable dictionary column into `''` | Only flat strings are cleared at NULL rows |
+| Before its release, `regexp_replace` split surrogate pairs in its replacement | It copies whole runs |
+
+Reading found all but the partitioned join's defect. That was the only wrong answer among 3,385 random queries that were compared
+with DuckDB, on tables of up to 700,000 rows, with spilling, trees and forced partitioning; DuckDB did not finish 53 of them in
+4 s. The differential tests had missed it because they partition joins only with batches of 3 and 16 rows, and such small frames
+have no dictionary. A new encoding needs a test with full batches.
+
+Known and unchanged:
+
+- Two identical sums of DOUBLE values that a query spells out separately can differ in their last digits.
+- A correlated subquery evaluates its outer rows twice, so a lookup table that changes in between can cost a row its match.
+- `ORDER BY` a name that two output columns have takes the first, where PostgreSQL reports an error.
+- `a JOIN b JOIN c ON … ON …` and a `USING` column inside a subquery are refused.
+- Several sets are an `EnumSet.range` of `ScalarFunction`, so the position of a new constant matters.
+- `Relations` has several jobs, and `Scalars.test`, `Scalars.choose` and `JoinOrderer.apply` have vague names.
 
 ## Structure
 
