@@ -65,6 +65,10 @@ all columns 4.5 ns, decoding 1.4 to 2.7 ns. Decoding to Arrow runs at 35 to 46M 
   takes 320, 324, 453, 928 and 1,336 ms.
 - A cursor copies each block out of its segment instead of pinning it. The copy is small in the profile, and a stalled
   socket then holds no spool space.
+- Every memory pool kept freed blocks for good, up to half of its limit. They now return to the system after 30 s without
+  reuse. With 3 workers on 4 cores, 45 s after exports of 20M rows, the coordinator had 292 and 300 MB resident (241 at its
+  start) instead of 852 and 884 (330). Consecutive exports reach `SPOOLED` in 0.30 to 0.39 s either way. The first one after
+  such a pause pays for the page faults: 0.71 and 0.77 s instead of 0.37 and 0.39.
 
 ## Admission and deadlock
 

@@ -1,10 +1,9 @@
 package dev.zaffre.spool;
 
+import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.memory.Buffer;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,10 +29,7 @@ final class FileSegmentStore implements SegmentStore {
     public void writeSegment(long segmentId, Buffer bytes) throws IOException {
         try (FileChannel file =
                 FileChannel.open(getPath(segmentId), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            ByteBuffer source = bytes.asByteBuffer();
-            while (source.hasRemaining()) {
-                file.write(source);
-            }
+            FileChannels.writeFully(file, bytes.asByteBuffer());
         } catch (IOException e) {
             deleteSegment(segmentId);
             throw e;
@@ -43,13 +39,7 @@ final class FileSegmentStore implements SegmentStore {
     @Override
     public void readSegment(long segmentId, long offset, Buffer target) throws IOException {
         try (FileChannel file = FileChannel.open(getPath(segmentId))) {
-            ByteBuffer bytes = target.asByteBuffer();
-            while (bytes.hasRemaining()) {
-                if (file.read(bytes, offset + bytes.position()) < 0) {
-                    throw new EOFException(
-                            getPath(segmentId) + " has fewer than " + (offset + target.size()) + " bytes");
-                }
-            }
+            FileChannels.readFully(file, offset, target.asByteBuffer());
         }
     }
 

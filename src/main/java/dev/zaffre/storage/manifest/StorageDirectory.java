@@ -1,5 +1,6 @@
 package dev.zaffre.storage.manifest;
 
+import dev.zaffre.common.FileChannels;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -192,13 +193,7 @@ public final class StorageDirectory {
     }
 
     private void writeBytes(String name, byte[] bytes) throws IOException {
-        writeFile(name, channel -> writeFully(channel, ByteBuffer.wrap(bytes)));
-    }
-
-    public static void writeFully(FileChannel channel, ByteBuffer bytes) throws IOException {
-        while (bytes.hasRemaining()) {
-            channel.write(bytes);
-        }
+        writeFile(name, channel -> FileChannels.writeFully(channel, ByteBuffer.wrap(bytes)));
     }
 
     private void writeFile(String name, ContentWriter content) throws IOException {

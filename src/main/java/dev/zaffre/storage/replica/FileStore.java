@@ -1,6 +1,7 @@
 package dev.zaffre.storage.replica;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
@@ -112,7 +113,7 @@ public final class FileStore {
             FileTransfer.download(source, StorageDirectory.getDataName(fileId), (offset, bytes) -> {
                 bytes.writerIndex(bytes.readerIndex() + Math.clamp(file.size() - offset, 0, bytes.readableBytes()));
                 file.verifyBlocks(offset, Payloads.asSegment(bytes));
-                StorageDirectory.writeFully(channel, bytes.nioBuffer());
+                FileChannels.writeFully(channel, bytes.nioBuffer());
                 long minimumNanos = (long) (1e9 * (double) channel.size() / (double) bytesPerSecond);
                 LockSupport.parkNanos(startNanos + minimumNanos - System.nanoTime());
             });

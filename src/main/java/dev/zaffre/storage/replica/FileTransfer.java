@@ -1,6 +1,7 @@
 package dev.zaffre.storage.replica;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.StorageDirectory;
@@ -76,7 +77,7 @@ public final class FileTransfer {
             int length = Math.clamp(channel.size() - request.offset(), 0, RANGE_SIZE);
             ByteBuf bytes = Payloads.allocate(length);
             try {
-                LocalFile.readFully(channel, request.offset(), bytes.nioBuffer(0, length));
+                FileChannels.readFully(channel, request.offset(), bytes.nioBuffer(0, length));
                 return new Response<>(Empty.INSTANCE, bytes.writerIndex(length).retain());
             } finally {
                 bytes.release();

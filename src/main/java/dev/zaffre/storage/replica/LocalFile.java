@@ -1,6 +1,7 @@
 package dev.zaffre.storage.replica;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
@@ -15,7 +16,6 @@ import dev.zaffre.storage.parquet.ParquetLayout;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -91,14 +91,6 @@ public final class LocalFile {
         }
     }
 
-    static void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
-        while (target.hasRemaining()) {
-            if (channel.read(target, offset + target.position()) < 0) {
-                throw new IOException("the file ends at offset " + channel.size());
-            }
-        }
-    }
-
     private MemorySegment readRange(FileChannel channel, ByteRange range, MemoryContext memory) throws IOException {
         long start = range.offset() / DataFile.BLOCK_SIZE * DataFile.BLOCK_SIZE;
         long end = Math.ceilDiv(range.offset() + range.length(), DataFile.BLOCK_SIZE) * DataFile.BLOCK_SIZE;
@@ -109,7 +101,7 @@ public final class LocalFile {
     }
 
     private void readBlocks(FileChannel channel, long offset, MemorySegment blocks) throws IOException {
-        readFully(channel, offset, blocks.asByteBuffer());
+        FileChannels.readFully(channel, offset, blocks.asByteBuffer());
         getFile().verifyBlocks(offset, blocks);
     }
 }
