@@ -13,3 +13,32 @@ from a shared machine.
 
 Warming up on the real cluster would be simpler, but it would show in the metrics and caches that users read. An
 ahead-of-time cache was not tried: it needs a training run in the first build.
+
+## Code that only a cache miss runs
+
+A quarter of a worker's profile during the first D1 on `host` was Vector API code that C2 had not compiled yet. The warm-up
+decoded each column once and then hit its cache, and the Parquet decoder has a class for each bit width. CPU-seconds of three
+workers for the first D1, with 12M products, in two alternating runs:
+
+| change, cumulative | CPU | decision |
+| --- | --- | --- |
+| None | 22.1, 19.5 | |
+| The warm-up's cache is smaller than its data, and it has three more queries | 19.2, 16.1 | Kept |
+| Scalar bit unpackers | 14.9, 13.9 | Kept. Warm queries without the column cache take 3% more CPU |
+| Images are not compressed on the wire | 11.9, 13.9 | Not kept: it could help only on one host |
+
+## Builds behind exports
+
+Under a cold `steady`, D2 and D4 waited up to 17 s for the image of `product_name`, whose build was demoted like any long query.
+Builds of table images now have their own level. On 8 shared cores with 40% of the clients, one run each, in seconds:
+
+| phase | before | after |
+| --- | --- | --- |
+| Scan of `product_name` / `sku` / `subcategory` | 7.8 / 2.3 / 4.7 | 3.9 / 1.0 / 1.0 |
+| Writing `product_name` | 2.1 | 2.4 |
+| Sending its 357 MB | 4.7 | 5.5 |
+| Dashboard p99 | 14.4 | 11.9 |
+
+The gain in the p99 is not established: in two earlier pairs it was 8.4 and 8.7 s before, and 11.1 and 11.5 s after, although
+there even the first query, which runs alone, differed as much. **Dashboards that need a new large column on a cold, loaded
+cluster still wait for seconds.** Writing and sending run on threads that the scheduler does not control.

@@ -63,3 +63,17 @@ A profile put 40 of the event loop's 90 ns into `writev` and 13 into the copy su
   `MALLOC_TRIM_THRESHOLD_` and `MALLOC_MMAP_THRESHOLD_` raised, its time fell from 165 to 86 ns a row.
 - No run reached 15M rows/s; the best was 12.2M. A quiet machine has not been measured. `zaffre bench export --flight-url`
   measures the whole export with Arrow's Java client.
+
+## Further attempts
+
+On an idle machine a stream carries 11M rows/s. On shared cores, the event loop took about 50 ns a row, the encoder 43, and
+each of two threads of Arrow's Java client 40 to 45; that client copies every body through a new heap array. 88% of the event
+loop's time followed a read, presumably of a window update, so the client's flow control paces the stream.
+
+| attempt, alternating with the unchanged build | M rows/s | unchanged |
+| --- | --- | --- |
+| A handler that writes the parts of a composite buffer separately, which removes the event loop's copy | 11.1, 12.3, 11.1 | 9.9, 13.2, 11.8 |
+| Batches of 16,384 rows | 11.5, 9.3 | 11.7, 10.7 |
+| The parallel collector and a small young generation in the client | 11.2, 11.8 | 11.7, 10.7 |
+
+None was kept. Without the copy, `writev` took the cache misses instead.

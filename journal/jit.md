@@ -40,3 +40,41 @@ A loop over `Buffer.getLong(index)` vectorizes. The same loop over `NativeMemory
 | The range of a column | 0.6 + 0.43, in two passes | 0.12 |
 | Widening shorts | 0.66 | 0.21 |
 | Narrowing to shorts | 0.63, with the loop for any width | 0.19 |
+
+## `Unsafe` for addresses only
+
+The guess that the `MemorySegment` call tree is the compiler's cost was wrong. A worker's compilation log over six minutes of
+mixed load has 3,854 optimizing compilations of 3,277 methods, and no class takes 3% of their time. One worker and one
+coordinator on two cores, `small`, after 2,000 queries; the variants ran at the same time, once each. Seconds of thread CPU:
+
+| variant | worker C2 | worker execution and network | whole worker |
+| --- | --- | --- | --- |
+| `c489a55` | 10.2 | 27.3 | 44.2 |
+| `Unsafe` in all accessors | 9.5 | 26.6 | 42.7 |
+| That, and C2's thresholds 12 times higher | 3.9 | 31.1 | 41.7 |
+| That, with the JVM's inlining limits and the usual thresholds | 19.7 | 26.6 | 53.0 |
+
+Higher thresholds only move the cost into slower code, which goes on, so the options stay. `Unsafe` does save a bounds check
+in loops over addresses, which never vectorized. Execution CPU of 12 rounds of 29 queries on 16M sales, run at the same time:
+
+| accessors | seconds | decision |
+| --- | --- | --- |
+| Segments | 143 | |
+| `Unsafe` in `NativeMemory` and `Buffer` | 131 | Packing no longer vectorizes: 0.28 ns a value becomes 3.1 |
+| `Unsafe` in `NativeMemory`, segments in `Buffer` | 128 | Chosen |
+
+## Regressions that were not the compiler's
+
+Separate runs had D1 at 5.7 ms and one row at 1.0 to 1.7 ms for `bb22fee`, and at 7.8 and 2.1 ms for a later commit. Three
+clusters on `small` therefore ran on the same cores, and one client alternated among them. Median ms, in two series:
+
+| query | `bb22fee` | `c489a55` | `c489a55` with the JVM's inlining limits |
+| --- | --- | --- | --- |
+| One row | 2.26, 1.79 | 2.46, 1.81 | 2.29, 1.79 |
+| D1 | 5.55, 5.44 | 5.66, 5.10 | 5.75, 5.49 |
+| One row, after a pause of 25 ms | 2.95 | 2.99 | 2.89 |
+
+Neither the limits nor the dispatch tree costs latency, but a pause does. `zaffre bench` slept for 25 ms whenever a query was
+not yet released at its first status request, which was about every second time. It now first waits for half of the query's
+own time. On an idle machine one row then took 1.2 ms: that is a change of the measurement, not a gain. D1's difference was not
+reproduced; it had compared medians of nine instances.

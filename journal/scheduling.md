@@ -84,10 +84,28 @@ The cost is capacity: dashboards that need more than about 55% of the CPU now qu
 schedulers held a p99 under 1 s at 430 queries/s and neither did at 550, where the new one was far worse. The capacity of
 1,300 queries/s on 16 cores was measured before this change and is expected to be lower.
 
-What still limits the long classes (neither Trino nor 16 cores was measured again):
+## The size of the budget
 
-- Analysts: 4.6 times the earlier 3.2 times Trino would still be under the target of 20. An export stays in level 3 for its first
-  2 s of CPU on each node, ahead of every younger analyst query. A lower limit for that level was not tried.
-- The clients' own pace: a slow export reads at most 10,000 rows/s, so the smallest one (1M rows) takes 100 s, and 16 clients
-  cannot average more than 19 completions in 120 s with any engine. An analyst reads 5 pages a second, so 100,000 rows in pages
-  of 100 take 200 s.
+Dashboards also cost CPU outside the scheduler: at 700 queries/s the coordinator uses 3 of 16 cores. `saturation` on 16 cores,
+50 s after 60 s of warm-up, one run each:
+
+| budget | dashboards | analysts | fast exports | analyst first page p50, s | CPU-seconds that the hypervisor withheld |
+| --- | --- | --- | --- | --- | --- |
+| 50% | 45,258 | 269 | 7 | 21 | 300 |
+| 30% (chosen) | 33,420 | 462 | 33 | 2.2 | 18 |
+| 30%, and slices of 10 ms while the budget is exceeded | 32,198 | 451 | 37 | 1.4 | 49 |
+
+The first run had about an eighth less CPU, so the gain is overstated. Level 0 fell from 2.8 of a worker's 5 threads to 1.9.
+Longer slices gained nothing. One core keeps a budget of half, because there a slice includes the network thread's time.
+
+The count changed too. Trino's covers every completion in the period, but Zaffre's left out the analysts' queries that had
+arrived in the warm-up, up to 180. Both now count alike.
+
+Completions in 120 s at `3ba446a`, and what bounds them:
+
+| class | Zaffre | Trino | bound |
+| --- | --- | --- | --- |
+| Dashboard | 84,404 | 226 | CPU: the servers used 15.4 of 16 cores |
+| Analyst | 1,072 | 44 | The clients. Page sizes are log-uniform from 100 to 10,000, so a row is 0.00215 pages on average. A mean result of 46,400 rows is then 100 pages, or 20 s, and 180 clients average 1,080 with an engine that takes no time |
+| Fast export | 79 | 1 | CPU: each client read 2.2M rows/s, against 15M alone |
+| Slow export | 0 | 1 | The clients. At 10,000 rows/s only an export below about 1.6M rows, one in eight, can end within the run. Any engine averages at most 2, and none can exceed 16 |
