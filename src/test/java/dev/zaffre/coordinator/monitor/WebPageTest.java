@@ -112,7 +112,8 @@ class WebPageTest {
     @Test
     void showsARunningQueryWithItsFragmentsAndCancelsIt() throws IOException {
         Query export = submitQuery(
-                alice, "SELECT * FROM sales JOIN store USING (store_id), (VALUES (1), (2), (3), (4), (5)) t(n)");
+                alice,
+                "SELECT * FROM sales JOIN store USING (store_id), (SELECT store_id FROM store WHERE store_id < 50) t(n)");
 
         signIn(ALICE_TOKEN);
         browser.waitForTexts("#queries .state", "RUNNING");
