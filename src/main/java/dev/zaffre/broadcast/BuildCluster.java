@@ -2,6 +2,7 @@ package dev.zaffre.broadcast;
 
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Transport;
 import java.util.Collection;
@@ -38,7 +39,9 @@ record BuildCluster(Transport transport, PlanRunner runner, Supplier<List<LiveWo
 
     /** Returns whether to try another builder after {@code failure} of the last of {@code failedBuilders}. */
     static boolean shouldRetry(Throwable failure, Collection<LiveWorker> failedBuilders) {
-        return ZaffreException.from(failure).getCode() == ErrorCode.WORKER_LOST
+        ZaffreException cause = ZaffreException.from(failure);
+        return cause.getCode() == ErrorCode.WORKER_LOST
+                && !(cause instanceof FinalFailure)
                 && failedBuilders.size() < MAX_BUILDER_COUNT;
     }
 }

@@ -43,7 +43,7 @@ final class PlanExecution {
     private final PlanMonitor monitor;
     private final PlanImages images;
     private final Map<Integer, List<List<Literal>>> samplesByFragment = new HashMap<>();
-    private final RetryPolicy retries = new RetryPolicy();
+    private final RetryPolicy retries = new RetryPolicy(System::nanoTime);
     private final int workerCount;
     private final boolean small;
     private final AttemptQueues queues;

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, for the failures of one plan's attempts in turn, whether and when to try again. */
@@ -26,6 +28,8 @@ final class RetryPolicy {
     /** If one of these is lost or cut off, that is a new fault, which starts a new outage. */
     private final List<WorkerSession> usedWorkers = new ArrayList<>();
 
+    private final LongSupplier clock;
+    private long lastFailureNanos;
     private long outageStartNanos;
 
     /** The attempts and backoffs of the outage. Waiting for a turn or an image does not count. */
@@ -35,6 +39,11 @@ final class RetryPolicy {
     private int corruptionCount;
     private @Nullable ZaffreException corruption;
     private final AtomicInteger moveCount = new AtomicInteger();
+
+    /** {@code clock} gives System.nanoTime. */
+    RetryPolicy(LongSupplier clock) {
+        this.clock = clock;
+    }
 
     /**
      * Returns whether the current attempt may be abandoned because a worker is silent. Under overload every worker is
@@ -91,10 +100,8 @@ final class RetryPolicy {
         if (corruption != null && failure.getCode() == ErrorCode.DATA_UNAVAILABLE) {
             throw corruption;
         }
-        if (usedWorkers.removeIf(worker -> !worker.isResponsive())
-                || failureCount == 0
-                || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
-            outageStartNanos = System.nanoTime();
+        if (detectNewFault() || failureCount == 0 || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
+            outageStartNanos = clock.getAsLong();
             outageTime = Duration.ZERO;
             failureCount = 1;
             return Duration.ZERO;
@@ -105,6 +112,16 @@ final class RetryPolicy {
             throw failure;
         }
         return backoff;
+    }
+
+    /** In one partition, each attempt finds another broken link, so a link counts only long after the previous failure. */
+    private boolean detectNewFault() {
+        long nowNanos = clock.getAsLong();
+        boolean countsLinks = nowNanos - lastFailureNanos > HEALTHY_RUN_TIME.toNanos();
+        lastFailureNanos = nowNanos;
+        boolean hasLostWorker = usedWorkers.removeIf(WorkerSession::isLost);
+        boolean hasBrokenLink = usedWorkers.removeIf(worker -> !worker.isResponsive());
+        return hasLostWorker || (hasBrokenLink && countsLinks);
     }
 
     private static Duration computeBackoff(int count) {

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -11,12 +11,16 @@ import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetryPolicyTest {
     private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
 
-    private final RetryPolicy policy = new RetryPolicy();
+    private long waitedNanos;
+    private final RetryPolicy policy = new RetryPolicy(() -> System.nanoTime() + waitedNanos);
 
     @Test
     void repeatedSuspicionsStopMovingTheQueryAndNeverFailIt() {
@@ -42,20 +46,22 @@ class RetryPolicyTest {
         }
     }
 
-    @Test
-    void aSecondPartitionStartsANewOutage() {
+    @ParameterizedTest
+    @CsvSource({"6, false", "30, true"})
+    void aBrokenLinkStartsANewOutageOnlyLongAfterThePreviousFailure(int waitSeconds, boolean isNewOutage) {
         ZaffreException failure = new ZaffreException(ErrorCode.WORKER_LOST, "No response to a ping");
         try (Transport first = TestNodes.startTransport("worker-0");
                 Transport second = TestNodes.startTransport("worker-1")) {
             List<WorkerSession> workers = List.of(createSession(first), createSession(second));
-            for (int attempt = 0; attempt < 8; attempt++) {
+            for (int attempt = 0; attempt < 4; attempt++) {
                 policy.recordAttempt(workers);
                 policy.getBackoff(failure, SHORT_RUN_TIME);
             }
 
             workers.getFirst().recordBrokenLink(workers.getLast());
+            waitedNanos = TimeUnit.SECONDS.toNanos(waitSeconds);
 
-            assertThat(policy.getBackoff(failure, SHORT_RUN_TIME)).isZero();
+            assertThat(policy.getBackoff(failure, SHORT_RUN_TIME).isZero()).isEqualTo(isNewOutage);
         }
     }
 

@@ -8,6 +8,7 @@ import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
