@@ -38,7 +38,7 @@ hop. Messages and CPU are for each query, summed over the coordinators, heartbea
 | 297 | Flat | 30/s | 279 / 591 | 1,730 | 400 | 76 |
 
 The flat run's coordinators had been up for 30 s and the tree's for five minutes, which favors the tree. Four queries of
-the flat run timed out in its warm-up. A tree at 30 workers, and any size above 300, were not measured.
+the flat run timed out in its warm-up.
 
 ## Overload
 
@@ -81,9 +81,61 @@ splits, decoding, layout and operators, a quarter each). On a development machin
 fragment was 0.32 ms, so most of the difference is cold processor caches and slower system calls. The compiler needs about 120 s of
 a worker's one core, during which it sustains about half the rate.
 
+## Packets, not messages
+
+On 30 machines in a tree (`exchange.fan_in=6`), dashboards alone used 30% of a worker, and half of that was the event loop, the
+tunnel and the kernel. I had planned to cut the five messages of a query to three. But a dashboard's ten tiles arrive together,
+so letting them share relays and packets saves more, and needs no new protocol.
+
+| 80 dashboards/s | p50 / p99, ms | JVM ms for a query on a worker | a small fragment, ms |
+| --- | --- | --- | --- |
+| c489a55, two coordinators | 93 / 302 | 2.5 | 0.72 |
+| 6c538ee, two coordinators | 72 / 146 | 1.9 | |
+| 6c538ee, one coordinator, so that a burst stays together | 68 / 140 | 1.8 | 0.36 |
+| Flat, 5d0276c, one coordinator, on 30 other machines | 50 / 135 | 1.7 | |
+
+So the flat topology stays the default up to 32 workers. It costs the coordinator 140 messages and 7.2 ms a query, against 37 and 3.6.
+
+6c538ee also has `-Xms`, so the gain in p99 is not that of batching alone. G1 had shrunk the heap to 140 MB, and then marked for
+150 ms, with a 30 ms pause, after every third young collection.
+
+A shuffle keeps its own column, because several of them would overload a shared one. Heartbeats became the next largest
+source of packets, and are now up to 1 s apart. An idle coordinator still uses 0.14 cores at 300 workers and 0.28 at 1,000.
+
+With the whole mix the same 30 workers had 114 / 479 ms, and 87 / 224 at 3772ff8. That step has three changes: [smaller
+frames](frame-encoding.md) and cached columns (cache misses fell from 2.3% to 0.5%), four times the weight for short queries, and a
+receive window of 1 MB on one core, where receiving preempts every task.
+
+## 300 and 1,000 machines
+
+| finding | change | effect |
+| --- | --- | --- |
+| With one coordinator for all dashboards, 24 turns are used up at a latency of 300 ms | 80 small and 4 large turns | Both runs at 300 had them; not measured alone |
+| A query with 32 relays nearly always includes one of the slowest machines | Slow workers are not heads, reducers of small shuffles or single tasks (0abf76e) | p50 of about 120 ms outside a stall, against 140; no clear gain in p99. The build had other changes too |
+| After a kill, a neighbor probably used up its CPU budget for short queries | A burst of 4 s instead of 1 s, in the same commit | 4.3 s, then 1.3 s |
+| All queries slowed to about 20/s for 15 s. No worker was silent; one had a young pause of 465 ms | `StragglerDetector` (5d0276c) | At 1,000 it fired during the cold start, and once in `steady` for a worker 30 times slower, where the worst query took 3.2 s |
+
+Substitutes for slow workers stay on the grid, since a new pair of peers can take seconds. The straggler rule differs from the
+three that failed: it needs a sixfold run time and not only a backlog, and avoids one worker in 20 s.
+
+At 1,000, two stalls of 20 s remained that it does not cover. One had retries and no logged cause. In the other, a worker's
+connection to a lookup shard timed out. The tunnel reported unresponsive pairs of nodes at times; a client that opened connections to all
+1,000 nodes at once lost half of them.
+
+Local runs of `many-workers.sh`, one query at a time on 12 cores, with 400 right answers each. At these rates most of the
+coordinator's cost is heartbeats:
+
+| workers | dashboard p50, ms | queries/s | coordinator messages / CPU ms for each |
+| --- | --- | --- | --- |
+| 100 processes | 56 to 78 | 6.5 | 301 / 30 |
+| 100 in 10 processes | 38 to 48 | 8.5 | 265 / 34 |
+| 1,000 in 10 processes | 150 to 180 | 3.9 | 741 / 82 |
+
 Not tried, in the order of their expected gain:
 
-1. Answer the start when the tasks end, and release such attempts with the next start: three messages instead of five.
-2. Skip the relay's aggregation, or send fewer bytes, for A2, which sends about 15 MB from each worker.
-3. A longer heartbeat interval in large clusters: a worker handles 40 such messages a second with four coordinators.
-4. Run a late join of a few rows on few workers. Any worker may run it now, so each loads a 350 MB column once.
+1. Move queries off a worker that alone cannot reach the lookup store, and log the cause of each retry.
+2. A fixed young generation. On slow machines the 20 ms pause goal shrank it to 20 MB, with a pause of 12 to 37 ms every 0.8 s.
+3. Let few of an export's streams send at a time. 1,000 initial windows are 64 MB toward one link, and E1 ran at a third of its speed
+   on 30 workers. Packet loss is my guess; it was not measured.
+4. Check the lookup version beside the scan. D3, which waits for it and for the store, has a p50 100 ms above D1's at 1,000.
+5. Scan each small query on half of the workers. It would halve the fixed costs, but needs twice the column cache.
