@@ -110,7 +110,7 @@ receive window of 1 MB on one core, where receiving preempts every task.
 
 | finding | change | effect |
 | --- | --- | --- |
-| With one coordinator for all dashboards, 24 turns are used up at a latency of 300 ms | 80 small and 4 large turns | Both runs at 300 had them; not measured alone |
+| With one coordinator for all dashboards, 24 turns are used up at a latency of 300 ms | 80 small and 4 large turns | Not measured alone. For the first run at 300, I restarted the dashboards' coordinator with them in the warm-up |
 | A query with 32 relays nearly always includes one of the slowest machines | Slow workers are not heads, reducers of small shuffles or single tasks (0abf76e) | p50 of about 120 ms outside a stall, against 140; no clear gain in p99. The build had other changes too |
 | After a kill, a neighbor probably used up its CPU budget for short queries | A burst of 4 s instead of 1 s, in the same commit | 4.3 s, then 1.3 s |
 | All queries slowed to about 20/s for 15 s. No worker was silent; one had a young pause of 465 ms | `StragglerDetector` (5d0276c) | At 1,000 it fired during the cold start, and once in `steady` for a worker 30 times slower, where the worst query took 3.2 s |

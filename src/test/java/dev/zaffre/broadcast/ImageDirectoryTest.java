@@ -8,6 +8,7 @@ import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec.TableImage;
 import dev.zaffre.plan.JoinType;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -237,6 +239,19 @@ class ImageDirectoryTest {
         cluster.directory.acquire(List.of(table.createSubquerySpec(KEY))).cancel(false);
 
         assertThat(cluster.runs).singleElement().matches(CompletableFuture::isCancelled);
+    }
+
+    @Test
+    void aBuildThatHasOutlastedAnOutageGetsNoOtherBuilder() {
+        AtomicInteger runCount = new AtomicInteger();
+        PlanRunner runner = _ -> {
+            runCount.incrementAndGet();
+            return CompletableFuture.failedFuture(new FinalFailure(ErrorCode.WORKER_LOST, "No response to a ping"));
+        };
+
+        assertThat(cluster.directory.acquire(List.of(table.createSubquerySpec(KEY)), _ -> runner))
+                .isCompletedExceptionally();
+        assertThat(runCount).hasValue(1);
     }
 
     @Test
