@@ -107,6 +107,53 @@ A script, which is not in the repository, checked further promises beside seeds 
 What overload explains, at least in part: dashboards took up to 25 s around the cold restart of several workers (seed 27), and
 up to 24 s in the first minute of a cluster without `node.warm_up` (seed 26). In the soak, their p99 away from faults was 2.4 s.
 
+## TLS, partitions of trees and table versions
+
+A fourth auditor, who also wrote and fixed none of the engine, ran two rounds. All runs used 2 coordinators, HTTP, CSV and
+Flight SQL, `node.memory=2GB`, `--timeout 60s` and a table replacement every few seconds. All but seeds 45, 47 and 52 used TLS,
+and all but 52 tokens. "Trees" is `exchange.fan_in=3`, `exchange.max_partitions=3`, `exchange.rows_per_task=5000` and
+`coordinator.max_listed_splits=0`. For partitions, each process had its own network namespace, and nftables dropped packets.
+
+**The checker missed 2 of 14 violations that were planted in a real history:** an error during a one-second pause of the lookup
+store, and a refusal by an idle cluster. It now finds both, and applies the 30 s limit to the lookup store too. A script, which is
+not in the repository, repeated the checks of the previous section with up to 19 statements. From seed 46 it also queried each
+coordinator right after each confirmed table change. Only that found V17: a single client is already blocked when a partition begins.
+
+Each cell has the queries, the faults and the violations of a run. The second round ran on `d7a2bd8`, or for seed 52 on the same
+code.
+
+| seed | cluster | faults | first round | second round |
+| --- | --- | --- | --- | --- |
+| 41 | 9 workers, trees | Processes and disks, overlapping | `6c538ee`: 4,380, 30, none | |
+| 42 | 9 workers, trees | 14 kinds of partition or packet loss of one worker, up to 20 s | `6c538ee`: 6,337, 15, V15 and overload. `d7a3962`: 6,348, 16, none | 6,349, 16, none |
+| 43 | 4 workers, Redis | Workers; Redis paused or killed for up to 20 s | `7960a20`: 4,328, 18, V14 and overload. `7643ef1`: 4,322, 22, none | 4,322, 22, none |
+| 44 | 4 workers | Processes, disks and outages, overlapping | `379464d`: 4,389, 24, none | 4,384, 21, none |
+| 45 | 9 workers, trees | Partitions of a coordinator, the store or half of the workers | `8bfe74f`: 5,329, 13, V16. `d7a3962`: 5,327, 13, overload | 5,338, 13, none |
+| 46 | 4 workers | One-way partitions of a coordinator, near the lease timeout | `379464d`: 970, 9, V17. `d7a3962`: 971, 9, V17. `7643ef1`: 971, 9, none | 976, 9, none |
+| 47 | 136 workers in 8 processes, 272,000 sales | One node killed, paused or cut off | `7960a20`: 381, 9, overload. `e46c696`: 395, 13, none | 396, 13, none |
+| 48 | 5 workers | Partitions of 38 s | `d7a3962`: 1,388, 5, V18, V19, V21 | 1,385, 5, V19, V20, V21 |
+| 49 | 5 workers | A coordinator and 2 workers cut off for 28 s | `d7a3962`: 441, 4, V18. `7643ef1`: 441, 4, none | 439, 4, V18 |
+| 50 | 8 workers, trees, range sorts | Workers, up to 3 s | `e46c696`: 4,336, 34, none | |
+| 51 | 8 workers, trees, 32MB spool | Workers, up to 12 s | `e46c696`: 2,970, 18, none | 3,000, 18, none |
+| 52 | 3 workers, 32MB spool | Processes, disks and outages, up to 20 s | | 6,277, 14, none |
+| 53 | 9 workers, trees | Processes, disks and outages, overlapping | | 4,379, 31, none |
+| 54 | 4 workers, 32MB spool | Workers and the writer, overlapping | | 8,994, 29, none |
+| Total | | | 54,024, 265 | 46,239, 195 |
+
+After the fix of V20 and V21, three seeds ran on `5a42e39`: 42 (6,350, 16, none), 48 (1,388, 5, V18 and V19) and 54 (8,968, 25, none).
+
+No row, page size or end flag of the workload was wrong, and nothing leaked. In the two rounds, 31 exports resumed after
+delivering rows, and 6,281 other statements matched DuckDB. Of 13,608 reads beside 1,056 confirmed table changes, 19 returned
+an outdated version (V17, V18), and none mixed two versions of a table.
+
+"Overload" means waits above 60 s or late releases while a second cluster ran on the same 8 cores, at load averages of 100 to
+198 on 32 cores. Seed 42 had 884 such waits, from before its first fault: the build of the product image seems to have starved behind
+hundreds of small queries, and now has its own priority. Seeds 45 and 47 still had 67 and 84 after that change. Their later runs
+had no second cluster, so they do not show that a cold cluster now withstands such a load.
+
+Not covered: power loss and full disks; delay; Redis Cluster; `add-worker` and `drain` under faults; prepared statements; more
+than 136 workers; a coordinator cut off with exactly half of the workers.
+
 ## Findings
 
 | | symptom | cause | state |
@@ -124,7 +171,14 @@ up to 24 s in the first minute of a cluster without `node.warm_up` (seed 26). In
 | V11 | A Flight SQL stream ended as `CANCELLED`, which clients do not retry, at a coordinator's shutdown timeout | The registry cancelled its queries. After the first fix, gRPC still reset the streams of slow clients, whose status waited behind their rows | Fixed, with a test; the last runs of seeds 23 and 24 had no such stream at the timeout |
 | V12 | A dashboard failed with `WORKER_LOST` 15 s after all workers had returned | A ping timed out under overload, and the retry policy counted that as part of the earlier outage | Fixed; not seen again |
 | V13 | A restarted coordinator deadlocked for good | Both carrier threads held virtual threads that were pinned in class loading. They waited, through a platform thread, for a monitor whose next owner was an unmounted virtual thread | Mitigated with 256 carrier threads, which would all have to be pinned; not seen again |
-| V14 | One query failed with `LOOKUP_FAILED` 8 s after Redis had resumed from a pause of 20 s | Requests reached a fixed deadline in the backlog of the pause; see [lookups](lookups.md) | Fixed, with tests |
+| V14 | One query failed with `LOOKUP_FAILED` 8 s after Redis had resumed from a pause of 20 s | Requests reached a fixed deadline in the backlog of the pause; see [lookups](lookups.md) | Fixed, with tests; 12 queries still failed after the first fix |
+| V15 | 8 queries failed with `WORKER_LOST` although one worker was cut off at a time | The retry policy took separate partitions for one outage, and counted waiting time | Fixed; not seen again, but not run under the same overload |
+| V16 | 84 queries failed with `DATA_UNAVAILABLE` 13 s after their coordinator's partition had ended | Their table had been replaced, and workers kept no files for a disconnected coordinator | Fixed |
+| V17 | A query returned a table's earlier version although it was submitted after the change was confirmed | A change did not wait for a silent coordinator. The first fix missed a worker that joins again before its old connection is dropped | Fixed |
+| V18 | The same, on a coordinator that is cut off together with a minority of the workers | It ran queries without a quorum. It still does if a worker reports a connection to the writer, which is probably true just after a lease expires and before the worker has the new catalog | Open: narrowed, but seen twice on `d7a2bd8` and five times on `5a42e39` |
+| V19 | 58 queries failed with `LOOKUP_FAILED` while one worker could not reach the store | That error is not retried on a replica | Open |
+| V20 | With the workers split in two, 8 queries waited over 30 s, and up to 33 s, for their error | After the fix of V15, each worker that was found cut off began a new outage | Fixed |
+| V21 | A query with a scalar subquery waited through a whole outage, for 48 s, and then answered | The retries of a subquery's build had no bound | Fixed; the longest query of the next run took 26 s |
 
 The warm-up that came with the fix of V5 has a cost. A worker with 2 cores now serves after 10 to 14 s instead of 3 to 5,
 which is longer than a query waits, so the same power loss of all workers failed 302 queries instead of 13. A query now
