@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,14 +75,11 @@ final class CatalogRecovery {
     boolean isCutOff() {
         CatalogState state = pins.getCurrent().getState();
         long maxGeneration = pins.getMissedGeneration() > state.generation() ? state.generation() : Long.MAX_VALUE;
-        Predicate<Worker> confirmsCatalog = worker -> worker.report().generation() <= maxGeneration;
-        return !holdings.hasWorker(confirmsCatalog.and(worker -> worker.report().reachesWriter()))
-                && !CatalogPublisher.includesHalf(
-                        holdings.listWorkers().stream()
-                                .filter(confirmsCatalog)
-                                .map(Worker::id)
-                                .toList(),
-                        state.workerIds());
+        List<String> confirmingIds = holdings.listWorkers().stream()
+                .filter(worker -> worker.report().generation() <= maxGeneration)
+                .map(Worker::id)
+                .toList();
+        return !CatalogPublisher.includesHalf(confirmingIds, state.workerIds());
     }
 
     /** Handles the report of a worker that has {@code generation}. Blocks while it copies a newer catalog. */

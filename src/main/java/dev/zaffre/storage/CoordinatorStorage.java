@@ -118,8 +118,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         if (!isWriter && recovery.isCutOff()) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,
-                    "The coordinator's tables may be out of date: it reaches fewer than half of the workers, and none of those reaches "
-                            + writerId);
+                    "The coordinator's tables may be out of date: it reaches fewer than half of the workers");
         }
     }
 

@@ -269,14 +269,11 @@ class ReplicationTest {
     }
 
     @Test
-    void aCoordinatorNeedsHalfOfTheWorkersOrOneThatReachesTheWriter() {
+    void aCoordinatorNeedsHalfOfTheWorkers() {
         cluster.startNodes(3);
         CoordinatorStorage reader = cluster.startCoordinator("coordinator-1");
         cluster.stopNode("worker-1");
         cluster.stopNode("worker-2");
-        reader.requireCurrentCatalog();
-
-        cluster.stopNode(WRITER);
         waitUntil("the coordinator refuses", () -> catchThrowable(reader::requireCurrentCatalog) != null);
 
         cluster.startWorker("worker-1");

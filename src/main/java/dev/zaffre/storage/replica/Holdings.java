@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the connected workers have reported to one coordinator. Thread-safe. */
@@ -76,10 +75,6 @@ public final class Holdings {
     /** Returns the workers in the order of their ids. */
     public synchronized List<Worker> listWorkers() {
         return List.copyOf(workers.values());
-    }
-
-    public synchronized boolean hasWorker(Predicate<Worker> condition) {
-        return workers.values().stream().anyMatch(condition);
     }
 
     public synchronized @Nullable Worker findWorker(String workerId) {

@@ -98,10 +98,7 @@ public final class Reconciler {
     }
 
     public CompletableFuture<?> addCoordinator(Connection coordinator) {
-        return reporter.addCoordinator(coordinator).thenRun(() -> {
-            requestRound();
-            coordinator.addCloseListener(this::requestRound);
-        });
+        return reporter.addCoordinator(coordinator).thenRun(this::requestRound);
     }
 
     public void requestRound() {
@@ -163,7 +160,6 @@ public final class Reconciler {
                 state.clusterId(),
                 state.generation(),
                 catalog.getReservedGeneration(),
-                reporter.reachesWriter(),
                 files.listHeldFileIds(),
                 files.listDamagedFileIds());
     }

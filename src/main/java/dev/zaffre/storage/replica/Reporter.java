@@ -31,8 +31,6 @@ final class Reporter {
     /** By node id, the last connection on which each coordinator has answered. */
     private final Map<String, Connection> recentCoordinators = new ConcurrentHashMap<>();
 
-    private volatile @Nullable Connection writer;
-
     Reporter(Supplier<Report> reportSupplier) {
         this.reportSupplier = reportSupplier;
     }
@@ -42,17 +40,7 @@ final class Reporter {
         if (coordinators.add(coordinator)) {
             coordinator.addCloseListener(() -> coordinators.remove(coordinator));
         }
-        return sendReport(coordinator, FIRST_REPORT_TIMEOUT).thenAccept(instructions -> {
-            addRecentCoordinator(coordinator);
-            if (instructions.isWriter()) {
-                writer = coordinator;
-            }
-        });
-    }
-
-    boolean reachesWriter() {
-        Connection connection = writer;
-        return connection != null && connection.isOpen();
+        return sendReport(coordinator, FIRST_REPORT_TIMEOUT).thenRun(() -> addRecentCoordinator(coordinator));
     }
 
     /** Returns whether {@code responders} are all coordinators that may have queries, also those that have disconnected. */

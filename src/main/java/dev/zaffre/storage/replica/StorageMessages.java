@@ -53,7 +53,6 @@ public final class StorageMessages {
             long clusterId,
             long generation,
             long reservedGeneration,
-            boolean reachesWriter,
             Set<Long> heldFileIds,
             Set<Long> damagedFileIds) {}
 
