@@ -89,8 +89,7 @@ seed 22 had table replacements. Two clusters shared 8 cores, at load averages of
 | 30, the soak | `3808077` | 6 workers, trees | Every kind, one node at a time, up to 15 s | 1,526 + 58,987 | 3 + 143 | V11, as a reset |
 
 That is 103,032 queries and 444 faults, with no wrong row, page size or end flag and no leak. 49 exports resumed after
-delivering rows, 24 of them over Flight SQL. `docs/guarantees.md` has the resources after the soak, which was not repeated on
-a later build.
+delivering rows, 24 of them over Flight SQL.
 
 **The recorder was too lenient at first.** It took any gRPC failure without an error code for a failed connection, so the runs
 marked "as a reset" reported no violation; the resets were found in their histories. It now records `CANCELLED`.
