@@ -62,10 +62,10 @@ final class CatalogRecovery {
         return reportedWorkerIds.containsAll(pins.getCurrent().getState().workerIds());
     }
 
-    /** Call it before the holdings get {@code report}. A newer catalog on a new connection did not wait for this node. */
+    /** Call it before the holdings get {@code report}. A newer catalog on a new connection, or while cut off, did not wait for this node. */
     void detectMissedCatalog(Connection connection, Report report) {
         Worker known = holdings.findWorker(connection.getPeer().nodeId());
-        if ((known == null || !known.connection().equals(connection))
+        if ((known == null || !known.connection().equals(connection) || isCutOff())
                 && report.generation() > pins.getCurrent().getState().generation()) {
             pins.recordMissedCatalog(report.generation());
         }
