@@ -176,7 +176,7 @@ than 136 workers; a coordinator cut off with exactly half of the workers.
 | V15 | 8 queries failed with `WORKER_LOST` although one worker was cut off at a time | The retry policy took separate partitions for one outage, and counted waiting time | Fixed; not seen again, but not run under the same overload |
 | V16 | 84 queries failed with `DATA_UNAVAILABLE` 13 s after their coordinator's partition had ended | Their table had been replaced, and workers kept no files for a disconnected coordinator | Fixed |
 | V17 | A query returned a table's earlier version although it was submitted after the change was confirmed | A change did not wait for a silent coordinator. The first fix missed a worker that joins again before its old connection is dropped | Fixed |
-| V18 | The same, on a coordinator that is cut off together with a minority of the workers | It ran queries without a quorum, and after the first fix if one worker claimed to reach the writer. What remains: the minority's workers join the writer first and report the new catalog on their old connections, so `detectMissedCatalog` records nothing and waiting queries are not planned again | Open: 12 outdated answers on `b965341`, all as a partition ended |
+| V18 | The same, on a coordinator that is cut off together with a minority of the workers | It ran queries without a quorum, and after the first fix if one worker claimed to reach the writer. What remains: the minority's workers join the writer first and report the new catalog on their old connections, so `detectMissedCatalog` records nothing and waiting queries are not planned again | 12 outdated answers on `b965341`. Fixed in `c8002ee`, without a unit test: seeds 55 and 48 then had none |
 | V19 | 58 queries failed with `LOOKUP_FAILED` while one worker could not reach the store | That error is not retried on a replica | Open |
 | V20 | With the workers split in two, 8 queries waited over 30 s, and up to 33 s, for their error | After the fix of V15, each worker that was found cut off began a new outage | Fixed |
 | V21 | A query with a scalar subquery waited through a whole outage, for 48 s, and then answered | The retries of a subquery's build had no bound | Fixed; the longest query of the next run took 26 s |
