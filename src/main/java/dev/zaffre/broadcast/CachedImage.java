@@ -32,7 +32,7 @@ final class CachedImage implements ImageHandle {
         SectionDescriptor index = descriptor.index();
         references.add(cache.acquire(index.id(), descriptor.getOrigin(index), queryPool, (bytes, _) -> {
             loadCount.increment();
-            return new KeyIndex(bytes);
+            return new KeyIndex(bytes, index.id().contentHash());
         }));
         Map<Integer, CompletableFuture<Object>> columnViews = new HashMap<>();
         typesByColumnIndex.forEach((columnIndex, type) -> {

@@ -21,14 +21,21 @@ public final class KeyIndex {
     private final boolean hasNullKey;
     private final WordTable table;
     private final @Nullable RowGroups groups;
+    private final KeyNumbering numbering;
+
+    /** Opens the index of an image whose numbering needs no id. */
+    public KeyIndex(Buffer section) {
+        this(section, 0);
+    }
 
     /** Opens {@code section} and checks its rows, by which columns are read without further checks. */
-    public KeyIndex(Buffer section) {
+    public KeyIndex(Buffer section, long contentHash) {
         SectionCursor cursor = new SectionCursor(section);
         rowCount = cursor.readInt(MAX_ROW_COUNT);
         hasNullKey = cursor.readBoolean();
         table = readTable(cursor, rowCount);
         groups = cursor.readBoolean() ? RowGroups.take(cursor, rowCount) : null;
+        numbering = new KeyNumbering(contentHash, rowCount, Buffer.EMPTY, null);
         long lastRow = Math.max(
                 table.findLastRow(), groups == null ? WordTable.NO_ROW : RowGroups.findUnsignedMaximum(groups.rows()));
         if (lastRow >= rowCount) {
@@ -44,6 +51,10 @@ public final class KeyIndex {
 
     public int getRowCount() {
         return rowCount;
+    }
+
+    public KeyNumbering getNumbering() {
+        return numbering;
     }
 
     public boolean hasNullKey() {

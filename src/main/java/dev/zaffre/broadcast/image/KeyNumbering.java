@@ -1,0 +1,61 @@
+package dev.zaffre.broadcast.image;
+
+import dev.zaffre.memory.Buffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The assignment of row numbers to keys in the shared image of a table with a unique key. The index of a later table
+ * version continues the numbering of an earlier one: a key keeps its number, new keys get new numbers, and the number of a
+ * removed key is dead and is never reused.
+ *
+ * <p>An id is the content hash of an index, and each index lists the ids that it continues. So two successors of one
+ * version, as after an aborted change, never continue each other, and no node has to assign ids.
+ */
+public final class KeyNumbering {
+    /** Older ids are forgotten, which only makes {@link #continues} return false for them. */
+    static final int MAX_ANCESTOR_COUNT = 1024;
+
+    private final long id;
+    private final int count;
+    /** The id of the first index, followed by those of the latest predecessors. */
+    private final Buffer ancestorIds;
+
+    private final @Nullable Buffer liveBitmap;
+
+    KeyNumbering(long id, int count, Buffer ancestorIds, @Nullable Buffer liveBitmap) {
+        this.id = id;
+        this.count = count;
+        this.ancestorIds = ancestorIds;
+        this.liveBitmap = liveBitmap;
+    }
+
+    /** Returns an id that two images share only if they have the same keys with the same numbers. */
+    public long getId() {
+        return id;
+    }
+
+    /** Returns the id of the first index that this one continues. It locates derived data, which {@link #continues} validates. */
+    public long getLineageId() {
+        return ancestorIds.size() == 0 ? id : ancestorIds.getLong(0);
+    }
+
+    /** Returns whether each number of the numbering {@code earlierId} is dead here or belongs to the same key. */
+    public boolean continues(long earlierId) {
+        for (long index = ancestorIds.size() / Long.BYTES - 1; index >= 0 && earlierId != id; index--) {
+            if (ancestorIds.getLong(index) == earlierId) {
+                return true;
+            }
+        }
+        return earlierId == id;
+    }
+
+    /** Returns how many numbers have been assigned, dead ones included. Every column is readable at each of them. */
+    public int getCount() {
+        return count;
+    }
+
+    /** Returns the numbers of the keys in this table version, for {@link Bitmaps}; absent if no number is dead. */
+    public @Nullable Buffer getLiveBitmap() {
+        return liveBitmap;
+    }
+}
