@@ -48,8 +48,8 @@ final class PeerCoordinators {
     }
 
     QueryEngine refuseWithoutWorkers(QueryEngine engine) {
-        return statement -> {
-            PreparedQuery query = engine.prepare(statement);
+        return (statement, owner) -> {
+            PreparedQuery query = engine.prepare(statement, owner);
             if (query.getPlan().getExecutedPlan().requiresWorkers() && mayOnlyPeersHaveWorkers()) {
                 query.cancel();
                 throw new ZaffreException(ErrorCode.BUSY, "No worker has joined this coordinator; try another one");

@@ -20,9 +20,9 @@ final class PlannerWarmUp {
     }
 
     QueryEngine stopOnFirstQuery(QueryEngine engine) {
-        return statement -> {
+        return (statement, owner) -> {
             stop();
-            return engine.prepare(statement);
+            return engine.prepare(statement, owner);
         };
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.dispatch;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.Workload;
 import dev.zaffre.dispatch.layout.FileCopies;
 import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.WorkerGrid;
@@ -127,7 +128,7 @@ public final class ControlMessages {
     /**
      * What an attempt runs.
      *
-     * @param small whether it may use memory that is kept from large attempts
+     * @param workload its user, class and limits
      * @param timed whether its operators measure all that EXPLAIN ANALYZE shows
      */
     public record AttemptSpec(
@@ -135,7 +136,7 @@ public final class ControlMessages {
             Map<Integer, List<List<Literal>>> boundsByFragment,
             Map<Integer, ImageDescriptor> images,
             LookupVersions lookupVersions,
-            boolean small,
+            Workload workload,
             boolean timed) {
         public static AttemptSpec decode(byte[] bytes) {
             return RecordCodec.decodeValue(bytes, AttemptSpec.class);
@@ -149,7 +150,7 @@ public final class ControlMessages {
             if (layout.fragments().getFirst().feedsTableImage()) {
                 return WorkClass.SHARED_BUILD;
             }
-            return small ? WorkClass.SHORT : WorkClass.LONG;
+            return workload.interactive() ? WorkClass.SHORT : WorkClass.LONG;
         }
     }
 

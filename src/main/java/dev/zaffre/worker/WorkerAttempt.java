@@ -124,7 +124,7 @@ final class WorkerAttempt {
 
     private LocalAttempt startGroups(List<TaskGroup> groups, AttemptSpec spec, WorkerView view) {
         int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
-        services.admission().reserve(taskCount, spec.small());
+        services.admission().reserve(taskCount, spec.workload().interactive());
         WorkerBindings bindings = new WorkerBindings(
                 spec.images(),
                 spec.lookupVersions(),

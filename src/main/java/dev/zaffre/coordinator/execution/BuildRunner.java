@@ -6,6 +6,7 @@ import dev.zaffre.broadcast.PlanRunner;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.storage.TableSnapshot;
@@ -13,11 +14,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the plan of an image build, which may outlive the query that asked for it. Its result has one column. */
-record BuildRunner(ExecutionServices services, PlanMonitor monitor) implements PlanRunner {
+record BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor monitor) implements PlanRunner {
     @Override
     public CompletableFuture<List<List<Object>>> run(QueryPlan plan) {
         CompletableFuture<List<List<Object>>> rows = new CompletableFuture<>();
-        QueryScope scope = new QueryScope();
+        QueryScope scope = new QueryScope(owner);
         var _ = rows.whenComplete((_, _) -> scope.cancel());
         TableSnapshot tables = services.storage().pinTables();
         Thread.startVirtualThread(() -> {

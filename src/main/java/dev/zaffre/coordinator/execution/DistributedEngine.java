@@ -4,13 +4,13 @@ import dev.zaffre.broadcast.ImageDirectory;
 import dev.zaffre.broadcast.LiveWorker;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.execution.DistributedQuery.PinnedPlan;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryEngine;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
-import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.lookup.LookupCatalog;
@@ -22,7 +22,6 @@ import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.storage.CoordinatorStorage;
 import dev.zaffre.storage.TableSnapshot;
 import dev.zaffre.transport.Transport;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -43,7 +42,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             Metrics metrics) {
         ImageDirectory images = new ImageDirectory(
                 transport, configuration, metrics, this::runSharedBuild, () -> listLiveWorkers(membership));
-        Duration maxQueueWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
+        MemoryShortage memoryShortage = new MemoryShortage();
         services = new ExecutionServices(
                 storage,
                 images,
@@ -51,16 +50,15 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new ViewRegistry(transport, membership, storage::getPlacementVersion),
                 new AttemptPlanner(storage, configuration),
                 new AttemptRunner(transport, host, membership),
-                new MemoryShortage(),
-                new AttemptQueues(configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES), maxQueueWait),
-                new AttemptQueues(configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES), maxQueueWait));
+                memoryShortage,
+                new AdmissionController(configuration, memoryShortage));
         catalog = new ClusterCatalog(lookups, images, membership);
         planner = new QueryPlanner(catalog, configuration);
     }
 
     @Override
-    public PreparedQuery prepare(SqlStatement statement) {
-        return new DistributedQuery(() -> planStatement(statement), services);
+    public PreparedQuery prepare(SqlStatement statement, QueryOwner owner) {
+        return new DistributedQuery(() -> planStatement(statement), owner, services);
     }
 
     private PinnedPlan planStatement(SqlStatement statement) {
@@ -90,7 +88,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     }
 
     private CompletableFuture<List<List<Object>>> runSharedBuild(QueryPlan plan) {
-        return new BuildRunner(services, new PlanMonitor(false)).run(plan);
+        return new BuildRunner(services, QueryOwner.SYSTEM, new PlanMonitor(false)).run(plan);
     }
 
     private static List<LiveWorker> listLiveWorkers(Membership membership) {

@@ -4,6 +4,7 @@ import static dev.zaffre.common.Units.toMillis;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.plan.PlanOutline;
@@ -40,7 +41,7 @@ final class DistributedQuery implements PreparedQuery {
     private final Supplier<PinnedPlan> planner;
     private final ExecutionServices services;
     private final PlanMonitor monitor;
-    private final QueryScope scope = new QueryScope();
+    private final QueryScope scope;
     private final long submittedNanos = System.nanoTime();
     private final double planningMillis;
     /** Whoever sets it, the start or an earlier cancellation, releases {@link #tables}. */
@@ -52,7 +53,8 @@ final class DistributedQuery implements PreparedQuery {
     private volatile TableSnapshot tables;
     private volatile PlanExecution execution;
 
-    DistributedQuery(Supplier<PinnedPlan> planner, ExecutionServices services) {
+    DistributedQuery(Supplier<PinnedPlan> planner, QueryOwner owner, ExecutionServices services) {
+        scope = new QueryScope(owner);
         PinnedPlan pinned = planner.get();
         plan = pinned.plan();
         tables = pinned.tables();

@@ -15,5 +15,4 @@ record ExecutionServices(
         AttemptPlanner planner,
         AttemptRunner attempts,
         MemoryShortage memoryShortage,
-        AttemptQueues smallQueues,
-        AttemptQueues largeQueues) {}
+        AdmissionController admission) {}

@@ -11,7 +11,7 @@ import java.time.Duration;
 final class MemoryShortage {
     private static final Duration WAIT_BEFORE_SUSPENSION = Duration.ofSeconds(1);
     private static final Duration MAX_WAIT = Duration.ofSeconds(10);
-    /** It is longer than the turn of a retry in {@link AttemptQueues}. */
+    /** It is longer than the timeout of a retry's permit. */
     private static final Duration REFUSAL_TIME = Duration.ofMillis(400);
 
     private volatile long suspendingUntilNanos = System.nanoTime();

@@ -4,6 +4,7 @@ import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.coordinator.scheduling.ClusterView;
@@ -44,16 +45,15 @@ final class PlanExecution {
     private final PlanImages images;
     private final Map<Integer, List<List<Literal>>> samplesByFragment = new HashMap<>();
     private final RetryPolicy retries = new RetryPolicy(System::nanoTime);
-    private final int workerCount;
-    private final boolean small;
-    private final AttemptQueues queues;
+    private final PlanAdmission admission;
+    private final boolean isInteractive;
     private long queuedSinceNanos = System.nanoTime();
     private volatile long attemptStartNanos;
     private Runnable planCheck = () -> {};
     private boolean wasSuspended;
     private boolean needsCurrentView;
 
-    /** Completes when the workers have accepted the next attempt; it ends the turn of a retry. */
+    /** Completes when the workers have accepted the next attempt; it releases the permit of a retry. */
     private CompletableFuture<Void> acceptance = new CompletableFuture<>();
 
     PlanExecution(
@@ -64,15 +64,14 @@ final class PlanExecution {
         this.scope = scope;
         this.monitor = monitor;
         images = new PlanImages(plan.images(), services, scope, monitor);
-        workerCount = services.views().getView(false).getMembers().size();
-        small = QuerySize.isSmall(plan, tables, workerCount);
-        queues = small ? services.smallQueues() : services.largeQueues();
+        int workerCount = services.views().getView(false).getMembers().size();
+        admission = services.admission().admitPlan(plan, tables, scope.getOwner(), workerCount);
+        isInteractive = admission.getWorkload().interactive();
     }
 
     /** Throws BUSY if the workers cannot take another plan of this size soon. */
     void checkCapacity() {
-        services.memoryShortage().checkCapacity(small);
-        queues.checkCapacity();
+        admission.checkCapacity();
     }
 
     /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
@@ -133,11 +132,11 @@ final class PlanExecution {
         target.prepareRetry();
         // Queries with idle clients must not suspend each other in turn.
         if (wasRejected && (!wasSuspended || target.isAwaited())) {
-            services.memoryShortage().recordRejection(small, getTimeSince(queuedSinceNanos));
+            services.memoryShortage().recordRejection(isInteractive, getTimeSince(queuedSinceNanos));
         }
         acceptance = new CompletableFuture<>();
         if (wasRejected) {
-            scope.await(queues.awaitRetry(workerCount, acceptance));
+            scope.await(admission.awaitRetry(acceptance));
         }
         scope.sleep(backoff);
     }
@@ -168,15 +167,12 @@ final class PlanExecution {
 
     private void runAttempt(LayoutRequest request, ResultTarget target, PlanMonitor attemptMonitor) {
         Map<Integer, ImageDescriptor> descriptors = images.acquireDescriptors();
-        CompletableFuture<Void> turnEnd = new CompletableFuture<>();
-        try {
-            scope.await(queues.awaitRun(workerCount, turnEnd));
+        try (Permit permit = admission.requestPermit()) {
+            scope.await(permit.whenGranted());
             attemptStartNanos = System.nanoTime();
-            Attempt.Request attempt = prepareAttempt(request, descriptors, target, turnEnd, attemptMonitor);
+            Attempt.Request attempt = prepareAttempt(request, descriptors, target, permit, attemptMonitor);
             planCheck.run();
             services.attempts().run(attempt, scope);
-        } finally {
-            turnEnd.complete(null);
         }
     }
 
@@ -184,12 +180,12 @@ final class PlanExecution {
             LayoutRequest request,
             Map<Integer, ImageDescriptor> descriptors,
             ResultTarget target,
-            CompletableFuture<Void> turnEnd,
+            Permit permit,
             PlanMonitor attemptMonitor) {
         // A required worker may have joined after the last view was made.
         boolean hasRequiredWorker = plan.fragments().stream().anyMatch(fragment -> fragment.requiredWorkerId() != null);
         ClusterView view = services.views().getView(needsCurrentView || hasRequiredWorker);
-        AttemptPlacement placement = services.planner().placeAttempt(request, view, small);
+        AttemptPlacement placement = services.planner().placeAttempt(request, view, isInteractive);
         if (request.plan().requiresWorkers()) {
             services.storage().requireCurrentCatalog();
         }
@@ -198,12 +194,17 @@ final class PlanExecution {
         LookupVersions lookupVersions = scope.await(services.lookupVersions()
                 .fetchVersions(request.plan(), placement.workers().size()));
         AttemptSpec spec = new AttemptSpec(
-                layout.getSpec(), chooseBounds(layout), descriptors, lookupVersions, small, attemptMonitor.isTimed());
+                layout.getSpec(),
+                chooseBounds(layout),
+                descriptors,
+                lookupVersions,
+                admission.getWorkload(),
+                attemptMonitor.isTimed());
         Attempt.Owner owner = new Attempt.Owner(
                 attemptMonitor,
                 acceptance,
-                context ->
-                        SplitCountCheck.create(new TurnEndingSink(target.openSink(context), turnEnd), layout.getSpec()),
+                context -> SplitCountCheck.create(
+                        new PermitReleasingSink(target.openSink(context), permit), layout.getSpec()),
                 () -> retries.allowsMove(getTimeSince(attemptStartNanos))
                         && target.isRetrySafe()
                         && canAvoidSilentWorkers(request));
@@ -223,7 +224,7 @@ final class PlanExecution {
     private boolean canAvoidSilentWorkers(LayoutRequest request) {
         try {
             ClusterView view = services.views().getView(false);
-            return services.planner().placeAttempt(request, view, small).workers().stream()
+            return services.planner().placeAttempt(request, view, isInteractive).workers().stream()
                     .allMatch(WorkerSession::isHealthy);
         } catch (ZaffreException e) {
             return e instanceof RequiredWorkerLostException;

@@ -43,7 +43,9 @@ final class PlanImages {
     private ImageLease awaitLease() {
         long startNanos = System.nanoTime();
         CompletableFuture<ImageLease> acquisition = services.images()
-                .acquire(specs, imageId -> new BuildRunner(services, monitor.getSubqueryMonitor(imageId)));
+                .acquire(
+                        specs,
+                        imageId -> new BuildRunner(services, scope.getOwner(), monitor.getSubqueryMonitor(imageId)));
         try {
             ImageLease acquired = scope.await(acquisition);
             monitor.addImageWait(System.nanoTime() - startNanos);

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.execution;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The cancellation and the counters that all attempts of one query share. Its virtual thread waits only through it. */
 final class QueryScope {
+    private final QueryOwner owner;
     private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
     private final AtomicInteger retryCount = new AtomicInteger();
     private final AtomicLong workerCpuNanos = new AtomicLong();
     private volatile CompletableFuture<?> releases = CompletableFuture.completedFuture(null);
+
+    QueryScope(QueryOwner owner) {
+        this.owner = owner;
+    }
+
+    QueryOwner getOwner() {
+        return owner;
+    }
 
     void cancel() {
         cancellation.complete(null);

@@ -81,7 +81,7 @@ final class RetryPolicy {
         };
     }
 
-    /** The workers and files of a rejected attempt were all there, so any outage has ended. {@link AttemptQueues} paces these. */
+    /** The workers and files of a rejected attempt were all there, so any outage has ended. {@link PlanAdmission} paces these. */
     private Duration handleRejection() {
         failureCount = 0;
         return Duration.ZERO;

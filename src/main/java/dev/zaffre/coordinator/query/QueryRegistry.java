@@ -8,6 +8,8 @@ import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.query.Query.Submission;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
@@ -209,7 +211,8 @@ public final class QueryRegistry implements AutoCloseable {
         }
         Query query;
         try {
-            PreparedQuery execution = engine.prepare(submission.statement());
+            PreparedQuery execution = engine.prepare(
+                    submission.statement(), new QueryOwner(submission.owner().name(), ResourceGroup.DEFAULT, 0, 0));
             query = new Query(UUID.randomUUID().toString(), submission, execution, admitResult(execution));
         } catch (RuntimeException | Error e) {
             refuseSubmission(future, ZaffreException.from(e));

@@ -1,24 +1,25 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.exchange.DelegatingFrameSink;
 import dev.zaffre.exchange.FrameSink;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Ends an attempt's turn in {@link AttemptQueues} when it first waits for its client, because it then costs workers no CPU. */
-final class TurnEndingSink extends DelegatingFrameSink {
-    private final CompletableFuture<Void> turnEnd;
+/** Releases an attempt's permit when the attempt first waits for its client, because it then costs workers no CPU. */
+final class PermitReleasingSink extends DelegatingFrameSink {
+    private final Permit permit;
 
-    TurnEndingSink(FrameSink sink, CompletableFuture<Void> turnEnd) {
+    PermitReleasingSink(FrameSink sink, Permit permit) {
         super(sink);
-        this.turnEnd = turnEnd;
+        this.permit = permit;
     }
 
     @Override
     public @Nullable CompletableFuture<?> flush() {
         CompletableFuture<?> blocker = super.flush();
         if (blocker != null) {
-            turnEnd.complete(null);
+            permit.close();
         }
         return blocker;
     }

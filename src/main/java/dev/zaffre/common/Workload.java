@@ -1,0 +1,23 @@
+package dev.zaffre.common;
+
+/**
+ * What a worker needs to know to give an attempt its share of CPU and memory.
+ *
+ * @param group the name of the user's resource group, for error messages
+ * @param weight the user's share relative to other users; at least 1
+ * @param memoryLimit the bytes that all queries of the user may hold on one worker; Long.MAX_VALUE for no limit
+ * @param application equal for the queries of a user that differ only in their literals
+ * @param interactive whether the attempt may use the reserved interactive share
+ * @param interactiveCpuNanos the CPU time on one worker after which the attempt is no longer interactive
+ */
+public record Workload(
+        String user,
+        String group,
+        int weight,
+        long memoryLimit,
+        int application,
+        boolean interactive,
+        long interactiveCpuNanos) {
+    /** Work that belongs to no user. */
+    public static final Workload SYSTEM = new Workload("", "default", 1, Long.MAX_VALUE, 0, true, 150_000_000);
+}

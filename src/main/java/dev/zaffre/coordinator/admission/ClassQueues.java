@@ -1,0 +1,61 @@
+package dev.zaffre.coordinator.admission;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
+import dev.zaffre.coordinator.scheduling.SchedulingSettings;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Makes the attempts of one query class wait on the coordinator, where that is free, instead of on every worker. The more
+ * workers an attempt has, the more its start and its rejection cost, so the fewer run at a time.
+ */
+public final class ClassQueues {
+    /** A cluster of fewer workers than this runs proportionally more attempts. */
+    private static final int LARGE_WORKER_COUNT = 256;
+
+    /** After this time, an attempt is left to the workers' priorities, so that long queries cannot starve others. */
+    private static final Duration RUN_PERMIT_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A retry that an unresponsive worker delays blocks the others for no longer than this. */
+    private static final Duration RETRY_PERMIT_TIMEOUT = Duration.ofMillis(300);
+
+    private static final long MIN_BACKOFF_MILLIS = 20;
+
+    private final int minRunningCount;
+    private final Duration maxWait;
+    private final AdmissionQueue runs = new AdmissionQueue(RUN_PERMIT_TIMEOUT);
+    private final AdmissionQueue retries = new AdmissionQueue(RETRY_PERMIT_TIMEOUT);
+
+    /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts. */
+    public ClassQueues(int minRunningCount, Duration maxWait) {
+        this.minRunningCount = minRunningCount;
+        this.maxWait = maxWait;
+    }
+
+    /** Throws BUSY while an admitted query has waited for its permit for longer than {@code maxWait}. */
+    public void checkCapacity() {
+        Duration wait = runs.getLongestWait();
+        if (wait.compareTo(maxWait) > 0) {
+            throw new ZaffreException(
+                    ErrorCode.BUSY,
+                    "Admitted queries of this class have waited " + wait.toSeconds()
+                            + " s for the workers, which exceeds " + SchedulingSettings.MAX_QUEUE_WAIT.key());
+        }
+    }
+
+    public Permit requestPermit(QueryOwner owner, double cost, int workerCount) {
+        return runs.requestPermit(owner, cost, minRunningCount * (1 + LARGE_WORKER_COUNT / Math.max(1, workerCount)));
+    }
+
+    /** Lets rejected queries try again one at a time. If {@code acceptance} fails, the next waits 1 ms more for each worker. */
+    public CompletableFuture<Void> awaitRetry(QueryOwner owner, int workerCount, CompletableFuture<Void> acceptance) {
+        Executor backoff = CompletableFuture.delayedExecutor(MIN_BACKOFF_MILLIS + workerCount, TimeUnit.MILLISECONDS);
+        Permit permit = retries.requestPermit(owner, 1, 1);
+        var _ = acceptance.exceptionallyAsync(_ -> null, backoff).thenRun(permit::close);
+        return permit.whenGranted();
+    }
+}
