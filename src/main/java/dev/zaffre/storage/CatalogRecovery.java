@@ -2,16 +2,12 @@ package dev.zaffre.storage;
 
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.replica.CatalogStore;
-import dev.zaffre.storage.replica.CatalogStore.StripeSources;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -86,7 +82,7 @@ final class CatalogRecovery {
     void adoptCatalog(Connection worker, long generation) {
         try {
             if (generation > pins.getCurrent().getState().generation()) {
-                store.pull(worker, generation, this::findStripeSources);
+                store.pull(worker, generation, _ -> _ -> List.of(worker));
                 pins.activateStoredCatalog();
             }
             reportedWorkerIds.add(worker.getPeer().nodeId());
@@ -98,18 +94,6 @@ final class CatalogRecovery {
         if (!hasQuorum() && isConfirmedByMajority(pins.getCurrent().getState())) {
             quorum.complete(true);
         }
-    }
-
-    /** A worker with an older catalog may have been prepared for this one, so it is a source too, but a later one. */
-    private StripeSources findStripeSources(CatalogState catalog) {
-        Map<String, Connection> connectionsById = new LinkedHashMap<>();
-        holdings.listWorkers().stream()
-                .sorted(Comparator.comparing(worker -> worker.report().generation() != catalog.generation()))
-                .forEach(worker -> connectionsById.put(worker.id(), worker.connection()));
-        Map<String, List<String>> holdersByStripeId = catalog.groupByStripe(connectionsById.keySet());
-        return stripeId -> holdersByStripeId.getOrDefault(stripeId, List.of()).stream()
-                .map(connectionsById::get)
-                .toList();
     }
 
     private boolean isConfirmedByMajority(CatalogState state) {

@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,10 @@ public final class CoordinatorStorage implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorStorage.class);
     private static final long PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private interface ChangeAction<T> {
+        T runChange(CatalogChange change) throws IOException;
+    }
+
     private record CachedPlan(ReplicaPlan plan, TableSet tables, long creationNanos) {}
 
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -58,6 +63,8 @@ public final class CoordinatorStorage implements AutoCloseable {
     private final TablePins pins;
     private final CatalogPublisher publisher;
     private final CatalogRecovery recovery;
+    private final AtomicLong preparationCount = new AtomicLong();
+    private volatile VersionPreparer preparer = _ -> CompletableFuture.completedFuture(null);
 
     @GuardedBy("this")
     private @Nullable CachedPlan cachedPlan;
@@ -70,10 +77,10 @@ public final class CoordinatorStorage implements AutoCloseable {
         isWriter = writerId.equals(options.nodeId());
         restoreDelay = configuration.get(StorageSettings.RESTORE_DELAY);
         StorageDirectory directory = new StorageDirectory(options.directory());
-        store = new CatalogStore(directory, CatalogState::listAllStripeIds);
-        pins = new TablePins(store, this::requestReports);
+        store = new CatalogStore(directory, CatalogState::listBlobIds);
+        pins = new TablePins(store, directory, this::requestReports);
         holdings = new Holdings(pins::isReferenced);
-        publisher = new CatalogPublisher(store, pins, holdings);
+        publisher = new CatalogPublisher(store, pins, holdings, directory, this::prepareVersions);
         recovery = new CatalogRecovery(store, pins, holdings);
         try {
             directory.deleteTemporaryFiles();
@@ -87,10 +94,6 @@ public final class CoordinatorStorage implements AutoCloseable {
         long timeoutNanos = configuration.get(StorageSettings.RECOVERY_TIMEOUT).toNanos();
         ready = recovery.whenConfirmed().completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS);
         ready.thenRun(this::requestReports);
-        if (isWriter) {
-            recovery.whenConfirmed()
-                    .thenRunAsync(new ManifestUpgrader(pins, holdings, publisher)::upgradeManifests, executor);
-        }
     }
 
     /**
@@ -110,7 +113,7 @@ public final class CoordinatorStorage implements AutoCloseable {
             throw new ZaffreException(
                     ErrorCode.BUSY, "The coordinator waits for a majority of the workers to confirm its tables");
         }
-        return new TableSnapshot(pins);
+        return new TableSnapshot(pins, null);
     }
 
     /** Throws DATA_UNAVAILABLE while the writer can change tables without this coordinator. */
@@ -137,12 +140,26 @@ public final class CoordinatorStorage implements AutoCloseable {
      * values that it guards. It takes no lock.
      */
     public long getPlacementVersion() {
-        return holdings.getChangeCount() + pins.getCurrent().getState().generation();
+        return holdings.getChangeCount()
+                + preparationCount.get()
+                + pins.getCurrent().getState().generation();
     }
 
     /** Returns whether new queries should avoid the worker, because it stops when the earlier ones have ended. */
     public boolean isDrained(String workerId) {
         return pins.getCurrent().getState().drainedWorkerIds().contains(workerId);
+    }
+
+    /** Call it before the transport starts. */
+    public void setVersionPreparer(VersionPreparer versionPreparer) {
+        preparer = versionPreparer;
+    }
+
+    private void prepareVersions(TableSet proposed) {
+        try (TableSnapshot snapshot = new TableSnapshot(pins, proposed)) {
+            preparationCount.incrementAndGet();
+            preparer.prepareVersions(snapshot).handle((_, _) -> true).join();
+        }
     }
 
     @Override
@@ -160,18 +177,19 @@ public final class CoordinatorStorage implements AutoCloseable {
             return CompletableFuture.supplyAsync(() -> Response.of(answerReport(connection, report)), executor);
         });
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
-        TableWriter tables = new TableWriter(transport.getAddress(), directory, store, pins, holdings, publisher);
-        PlacementWriter placement = new PlacementWriter(pins, holdings, publisher);
-        handlers.register(TableAdministration.CHANGE_TABLE, (_, change) -> {
-            changeCatalog(state -> tables.applyChange(change, state));
+        WorkerCalls workerCalls = new WorkerCalls(holdings);
+        TableWriter tables = new TableWriter(transport.getAddress(), directory, pins, holdings, workerCalls);
+        PlacementWriter placement = new PlacementWriter(pins, holdings, workerCalls);
+        handlers.register(TableAdministration.CHANGE_TABLE, (_, request) -> {
+            changeCatalog(change -> tables.applyChange(request, change));
             return listTables();
         });
         handlers.register(
                 WorkerAdministration.ADD_WORKER,
-                (_, change) -> changeCatalog(state -> placement.addWorker(change.workerId(), state)));
+                (_, request) -> changeCatalog(change -> placement.addWorker(request.workerId(), change)));
         handlers.register(
                 WorkerAdministration.DRAIN_WORKER,
-                (_, change) -> changeCatalog(state -> placement.drainWorker(change.workerId(), state)));
+                (_, request) -> changeCatalog(change -> placement.drainWorker(request.workerId(), change)));
         handlers.register(TableAdministration.LIST_TABLES, (_, _) -> listTables());
     }
 
@@ -237,7 +255,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         return cachedPlan.plan();
     }
 
-    private <T> T changeCatalog(CatalogPublisher.Change<T> change) throws IOException {
+    private <T> T changeCatalog(ChangeAction<T> action) throws IOException {
         if (!isWriter) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
@@ -250,10 +268,8 @@ public final class CoordinatorStorage implements AutoCloseable {
                     "Tables and workers cannot change until a majority of the workers have confirmed the catalog; "
                             + holdings.listWorkers().size() + " are connected");
         }
-        try {
-            return publisher.runChange(change);
-        } finally {
-            requestReports();
+        try (CatalogChange change = publisher.beginChange()) {
+            return action.runChange(change);
         }
     }
 

@@ -12,8 +12,7 @@ import dev.zaffre.storage.manifest.CatalogState.Import;
 import dev.zaffre.storage.manifest.ContentHash;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
-import dev.zaffre.storage.manifest.ManifestStripes;
-import dev.zaffre.storage.manifest.MetadataCodec;
+import dev.zaffre.storage.manifest.ManifestCodec;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.File;
 import java.io.IOException;
@@ -44,7 +43,7 @@ public final class LocalImport {
     private record ImportedTable(
             String name,
             @Nullable Import source,
-            @Nullable String manifestId,
+            @Nullable List<String> blobIds,
             @Nullable String warning) {}
 
     private interface IoAction<T> {
@@ -55,7 +54,7 @@ public final class LocalImport {
     private final List<StorageDirectory> coordinators = new ArrayList<>();
     private final List<StorageDirectory> nodes = new ArrayList<>();
     private final int replicaCount;
-    private final Map<String, byte[]> newManifestsById = new ConcurrentHashMap<>();
+    private final Map<String, byte[]> newBlobs = new ConcurrentHashMap<>();
 
     /** {@code workerDirectories} maps worker ids to node directories. */
     public LocalImport(Map<String, Path> workerDirectories, List<Path> coordinatorDirectories, int replicaCount) {
@@ -128,11 +127,11 @@ public final class LocalImport {
 
     /** Returns the table as it is stored; without a manifest if it has no readable version. */
     private ImportedTable keepTable(String name, CatalogState previous, String reason) {
-        String manifestId = previous.manifestIds().get(name);
+        List<String> blobIds = previous.blobIdsByTable().get(name);
         Import last = previous.imports().get(name);
-        return manifestId == null || findReadableManifest(manifestId, previous) == null
+        return blobIds == null || findReadableManifest(blobIds) == null
                 ? new ImportedTable(name, null, null, null)
-                : new ImportedTable(name, last, manifestId, "Table " + name + " keeps its stored version. " + reason);
+                : new ImportedTable(name, last, blobIds, "Table " + name + " keeps its stored version. " + reason);
     }
 
     private ImportedTable importTable(String name, Path source, CatalogState previous) {
@@ -142,26 +141,26 @@ public final class LocalImport {
         try {
             fingerprint = computeFingerprint(source);
             Import last = previous.imports().get(name);
-            String currentId = previous.manifestIds().get(name);
+            List<String> currentIds = previous.blobIdsByTable().get(name);
             if (last != null
                     && last.sourceFingerprint().equals(fingerprint)
-                    && (!last.manifestId().equals(currentId) || isComplete(last.manifestId(), previous))) {
-                return new ImportedTable(name, last, currentId, null);
+                    && (!last.blobIds().equals(currentIds) || isComplete(last.blobIds()))) {
+                return new ImportedTable(name, last, currentIds, null);
             }
             manifest = copyTable(SourceTable.open(name, source));
         } catch (ZaffreException e) {
             ImportedTable kept = keepTable(name, previous, e.getMessage());
-            if (kept.manifestId() != null) {
+            if (kept.blobIds() != null) {
                 return kept;
             }
             manifest = Manifest.ofFailure(name, e.getMessage());
             warning = "Table " + name + " cannot be queried. " + e.getMessage();
         }
         try {
-            byte[] bytes = MetadataCodec.encode(manifest);
-            String manifestId = ContentHash.compute(bytes);
-            newManifestsById.put(manifestId, bytes);
-            return new ImportedTable(name, new Import(fingerprint, manifestId), manifestId, warning);
+            ManifestCodec.EncodedManifest encoded = ManifestCodec.encode(manifest);
+            List<String> blobIds = encoded.blobIds();
+            newBlobs.putAll(encoded.newBlobs());
+            return new ImportedTable(name, new Import(fingerprint, blobIds), blobIds, warning);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -195,8 +194,8 @@ public final class LocalImport {
     }
 
     /** Returns whether the manifest has the placement of this import, and every copy exists. */
-    private boolean isComplete(String manifestId, CatalogState previous) {
-        Manifest manifest = findReadableManifest(manifestId, previous);
+    private boolean isComplete(List<String> blobIds) {
+        Manifest manifest = findReadableManifest(blobIds);
         return manifest != null
                 && assignWorkers(manifest).equals(manifest)
                 && manifest.entries().stream()
@@ -215,74 +214,55 @@ public final class LocalImport {
                 && directory.readIndex(entry.fileId()) != null;
     }
 
-    private @Nullable Manifest findReadableManifest(String manifestId, CatalogState previous) {
+    private @Nullable Manifest findReadableManifest(List<String> blobIds) {
         try {
-            Manifest manifest = MetadataCodec.decode(findManifest(manifestId, previous), Manifest.class);
+            Manifest manifest = ManifestCodec.decode(blobIds, this::readBlob);
             return manifest.schema().failure() == null ? manifest : null;
         } catch (IOException e) {
             return null;
         }
     }
 
-    private byte[] findManifest(String manifestId, CatalogState previous) throws IOException {
-        byte[] created = newManifestsById.get(manifestId);
-        return created != null
-                ? created
-                : ManifestStripes.assembleManifest(previous.listStripeIds(manifestId), this::findStripe);
-    }
-
-    private byte @Nullable [] findStripe(String stripeId) {
-        return nodes.stream()
-                .map(node -> node.readStripe(stripeId))
+    private byte[] readBlob(String blobId) throws IOException {
+        return Stream.concat(
+                        Stream.ofNullable(newBlobs.get(blobId)), nodes.stream().map(node -> node.findBlob(blobId)))
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElse(null);
+                .orElseThrow(() -> new IOException("no node has the manifest blob " + blobId));
     }
 
     private void publishCatalog(CatalogState previous, List<ImportedTable> tables) throws IOException {
-        Map<String, String> manifestIds = new HashMap<>(previous.manifestIds());
-        previous.imports().forEach((name, last) -> manifestIds.remove(name, last.manifestId()));
+        Map<String, List<String>> blobIdsByTable = new HashMap<>(previous.blobIdsByTable());
+        previous.imports().forEach((name, last) -> blobIdsByTable.remove(name, last.blobIds()));
         Map<String, Import> imports = new HashMap<>();
         for (ImportedTable table : tables) {
             if (table.source() != null) {
                 imports.put(table.name(), table.source());
             }
-            if (table.manifestId() != null) {
-                manifestIds.put(table.name(), table.manifestId());
+            if (table.blobIds() != null) {
+                blobIdsByTable.put(table.name(), table.blobIds());
             }
         }
-        Map<String, byte[]> stripesById = new HashMap<>();
-        Map<String, List<String>> stripeIds = new HashMap<>();
-        for (String manifestId : manifestIds.values()) {
-            byte[] bytes = findManifest(manifestId, previous);
-            requireAssignedWorkers(MetadataCodec.decode(bytes, Manifest.class));
-            List<byte[]> stripes = ManifestStripes.splitManifest(bytes, workers.size());
-            stripes.forEach(stripe -> stripesById.put(ContentHash.compute(stripe), stripe));
-            stripeIds.put(manifestId, stripes.stream().map(ContentHash::compute).toList());
+        for (List<String> blobIds : blobIdsByTable.values()) {
+            requireAssignedWorkers(ManifestCodec.decode(blobIds, this::readBlob));
         }
-        writeCatalog(
-                new CatalogState(
-                        previous.chooseNextClusterId(),
-                        previous.generation() + 1,
-                        List.copyOf(workers.keySet()),
-                        Set.of(),
-                        manifestIds,
-                        stripeIds,
-                        imports),
-                stripesById);
+        writeCatalog(new CatalogState(
+                previous.chooseNextClusterId(),
+                previous.generation() + 1,
+                List.copyOf(workers.keySet()),
+                Set.of(),
+                blobIdsByTable,
+                imports));
     }
 
-    /** Stores the stripes on every node before the catalog on any. */
-    private void writeCatalog(CatalogState catalog, Map<String, byte[]> stripesById) {
-        Map<StorageDirectory, List<String>> stripeIdsByNode = new HashMap<>();
-        coordinators.forEach(node -> stripeIdsByNode.put(node, catalog.listAllStripeIds()));
-        workers.forEach((workerId, node) -> stripeIdsByNode.put(node, catalog.listAssignedStripeIds(workerId)));
+    /** Stores the blobs on every node before the catalog on any. */
+    private void writeCatalog(CatalogState catalog) {
         forEachInParallel(nodes, node -> {
-            for (String stripeId : requireNonNull(stripeIdsByNode.get(node))) {
-                node.writeStripe(requireNonNull(stripesById.get(stripeId)));
+            for (String blobId : catalog.listBlobIds()) {
+                node.writeBlob(readBlob(blobId));
             }
         });
-        forEachInParallel(nodes, node -> node.writeCatalog(catalog, requireNonNull(stripeIdsByNode.get(node))));
+        forEachInParallel(nodes, node -> node.writeCatalog(catalog, catalog.listBlobIds()));
     }
 
     /** A table that a table command stored has no source here, so it needs the workers that it was assigned to. */

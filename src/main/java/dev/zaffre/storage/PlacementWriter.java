@@ -1,7 +1,8 @@
 package dev.zaffre.storage;
 
-import static dev.zaffre.storage.CatalogPublisher.getIds;
+import static dev.zaffre.storage.WorkerCalls.getIds;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.WorkerAdministration.DrainStatus;
@@ -15,21 +16,24 @@ import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Adds and drains workers. Each is a change of the catalog that keeps the table versions and reassigns their files, so a
  * query either started before it, and the earlier copies outlive that query, or sees all of it.
  */
 final class PlacementWriter {
+    private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
+
     /** Is given the files in table order. */
     private interface Placement {
         List<String> selectWorkers(Manifest.Entry entry);
@@ -37,19 +41,17 @@ final class PlacementWriter {
 
     private final TablePins pins;
     private final Holdings holdings;
-    private final CatalogPublisher publisher;
+    private final WorkerCalls workerCalls;
 
-    PlacementWriter(TablePins pins, Holdings holdings, CatalogPublisher publisher) {
+    PlacementWriter(TablePins pins, Holdings holdings, WorkerCalls workerCalls) {
         this.pins = pins;
         this.holdings = holdings;
-        this.publisher = publisher;
+        this.workerCalls = workerCalls;
     }
 
     /** See {@link WorkerAdministration#ADD_WORKER}. A file without a live copy keeps its workers. */
-    WorkerShare addWorker(String workerId, CatalogState state) throws IOException {
-        Set<String> drainedIds = new HashSet<>(state.drainedWorkerIds());
-        drainedIds.remove(workerId);
-        reassignFiles(state, drainedIds, eligibleIds -> {
+    WorkerShare addWorker(String workerId, CatalogChange change) throws IOException {
+        reassignFiles(change, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), eligibleIds -> {
             if (!eligibleIds.contains(workerId)) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_REQUEST,
@@ -68,9 +70,9 @@ final class PlacementWriter {
     }
 
     /** See {@link WorkerAdministration#DRAIN_WORKER}. */
-    DrainStatus drainWorker(String workerId, CatalogState state) throws IOException {
-        requireKnownWorker(workerId, state);
-        evacuateWorker(workerId, state);
+    DrainStatus drainWorker(String workerId, CatalogChange change) throws IOException {
+        requireKnownWorker(workerId, change.readLatestTables().getState());
+        evacuateWorker(workerId, change);
         Worker worker = holdings.findWorker(workerId);
         if (worker == null) {
             return new DrainStatus(false, 0);
@@ -78,7 +80,7 @@ final class PlacementWriter {
         Connection connection = worker.connection();
         try {
             int queryCount = connection
-                    .call(StorageMessages.COUNT_QUERIES, Empty.INSTANCE, CatalogPublisher.PUBLICATION_TIMEOUT)
+                    .call(StorageMessages.COUNT_QUERIES, Empty.INSTANCE, COUNT_TIMEOUT)
                     .join()
                     .queryCount();
             if (queryCount == 0) {
@@ -105,10 +107,11 @@ final class PlacementWriter {
     }
 
     /** Gives each file that the worker is assigned, or holds as a substitute, all of its replicas on other workers. */
-    private void evacuateWorker(String workerId, CatalogState state) throws IOException {
-        Set<String> drainedIds = new HashSet<>(state.drainedWorkerIds());
-        drainedIds.add(workerId);
-        reassignFiles(state, drainedIds, eligibleIds -> createEvacuation(workerId, eligibleIds));
+    private void evacuateWorker(String workerId, CatalogChange change) throws IOException {
+        reassignFiles(
+                change,
+                drainedIds -> Sets.union(drainedIds, Set.of(workerId)),
+                eligibleIds -> createEvacuation(workerId, eligibleIds));
     }
 
     private Placement createEvacuation(String workerId, List<String> eligibleIds) {
@@ -137,21 +140,28 @@ final class PlacementWriter {
 
     /** Moves the files as a placement on the eligible workers says, and publishes any change. */
     private void reassignFiles(
-            CatalogState state, Set<String> drainedIds, Function<List<String>, Placement> createPlacement)
+            CatalogChange change,
+            UnaryOperator<Set<String>> updateDrainedIds,
+            Function<List<String>, Placement> createPlacement)
             throws IOException {
-        pins.activateStoredCatalog();
-        Collection<Manifest> manifests = publisher.repeatAfterWorkerLoss(
-                drainedIds, workers -> copyMovedFiles(createPlacement.apply(getIds(workers)), workers));
-        if (!manifests.isEmpty() || !drainedIds.equals(state.drainedWorkerIds())) {
-            publisher.publishRevisions(state, manifests, getIds(publisher.listEligibleWorkers(drainedIds)), drainedIds);
+        while (true) {
+            TableSet base = change.readLatestTables();
+            Set<String> drainedIds = updateDrainedIds.apply(base.getState().drainedWorkerIds());
+            Collection<Manifest> manifests = workerCalls.repeatAfterWorkerLoss(
+                    drainedIds, workers -> copyMovedFiles(base, createPlacement.apply(getIds(workers)), workers));
+            boolean isUnchanged =
+                    manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
+            if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {
+                return;
+            }
         }
     }
 
     /** Returns the manifests that change. */
-    private Collection<Manifest> copyMovedFiles(Placement placement, List<Worker> workers) {
+    private Collection<Manifest> copyMovedFiles(TableSet tables, Placement placement, List<Worker> workers) {
         Map<String, Manifest> changedManifests = new HashMap<>();
         List<Manifest.Entry> copies = new ArrayList<>();
-        for (Manifest manifest : pins.getCurrent().listManifests()) {
+        for (Manifest manifest : tables.listManifests()) {
             List<Manifest.Entry> entries = new ArrayList<>();
             for (Manifest.Entry entry : manifest.entries()) {
                 List<String> workerIds = placement.selectWorkers(entry);
@@ -163,7 +173,7 @@ final class PlacementWriter {
             }
         }
         if (!copies.isEmpty()) {
-            publisher.copyFiles(copies, workers, holdings::listSources);
+            workerCalls.copyFiles(copies, workers, holdings::listSources);
         }
         return changedManifests.values();
     }

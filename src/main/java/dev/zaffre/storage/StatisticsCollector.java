@@ -8,7 +8,6 @@ import dev.zaffre.storage.manifest.Manifest.SampledSplit;
 import dev.zaffre.storage.manifest.Manifest.SplitKey;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages;
-import dev.zaffre.storage.replica.StorageMessages.DescriptionRequest;
 import dev.zaffre.storage.replica.StorageMessages.SampleRequest;
 import java.util.HashMap;
 import java.util.List;
@@ -18,15 +17,15 @@ import java.util.stream.Collectors;
 
 /** Reads the statistics of one table from the file indexes on workers. Its methods block. */
 final class StatisticsCollector {
-    private final CatalogPublisher publisher;
+    private final WorkerCalls workerCalls;
     private final Manifest manifest;
     private final List<Worker> workers;
     private final List<Column> columns;
     private final Map<Long, String> holderIdsByFileId = new HashMap<>();
 
     /** {@code selectHolder} returns a worker that holds a file. */
-    StatisticsCollector(CatalogPublisher publisher, Manifest manifest, Function<Manifest.Entry, Worker> selectHolder) {
-        this.publisher = publisher;
+    StatisticsCollector(WorkerCalls workerCalls, Manifest manifest, Function<Manifest.Entry, Worker> selectHolder) {
+        this.workerCalls = workerCalls;
         this.manifest = manifest;
         columns = manifest.schema().columns().stream()
                 .filter(column -> column.type() != null)
@@ -44,32 +43,13 @@ final class StatisticsCollector {
     List<SampledSplit> collectSample() {
         Map<String, List<SplitKey>> keysByWorkerId = Manifest.selectSample(manifest.entries()).stream()
                 .collect(Collectors.groupingBy(key -> getHolderId(key.fileId())));
-        return publisher
+        return workerCalls
                 .callWorkers(
                         workers,
                         StorageMessages.SAMPLE_SPLITS,
                         worker -> new SampleRequest(keysByWorkerId.getOrDefault(worker.id(), List.of()), columns))
                 .stream()
                 .flatMap(sample -> sample.splits().stream())
-                .toList();
-    }
-
-    /** Returns the manifest's entries, each with the statistics of its file. */
-    List<Manifest.Entry> collectEntries() {
-        Map<String, List<Long>> fileIdsByWorkerId =
-                holderIdsByFileId.keySet().stream().collect(Collectors.groupingBy(this::getHolderId));
-        Map<Long, Manifest.Entry> entriesByFileId = publisher
-                .callWorkers(
-                        workers,
-                        StorageMessages.DESCRIBE_FILES,
-                        worker ->
-                                new DescriptionRequest(fileIdsByWorkerId.getOrDefault(worker.id(), List.of()), columns))
-                .stream()
-                .flatMap(descriptions -> descriptions.entries().stream())
-                .collect(Collectors.toMap(Manifest.Entry::fileId, Function.identity()));
-        return manifest.entries().stream()
-                .map(entry ->
-                        requireNonNull(entriesByFileId.get(entry.fileId())).withWorkerIds(entry.workerIds()))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.storage;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.ManifestIndex;
+import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.CatalogStore;
 import java.io.IOException;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The current tables of a coordinator, and the earlier ones that queries still use. Thread-safe. */
 final class TablePins {
     private final CatalogStore store;
+    private final StorageDirectory directory;
     private final Runnable retirementListener;
     /** Manifests are loaded under a lock of their own, so that queries start meanwhile. */
     private final Object loadLock = new Object();
@@ -32,8 +34,9 @@ final class TablePins {
     private final SequencedMap<TableSnapshot, Long> startNanosBySnapshot = new LinkedHashMap<>();
 
     /** {@code retirementListener} runs when the current tables change, and when earlier ones lose their last pin. */
-    TablePins(CatalogStore store, Runnable retirementListener) {
+    TablePins(CatalogStore store, StorageDirectory directory, Runnable retirementListener) {
         this.store = store;
+        this.directory = directory;
         this.retirementListener = retirementListener;
     }
 
@@ -63,15 +66,15 @@ final class TablePins {
             if (state.generation() == current.getState().generation()) {
                 return;
             }
-            current = current.advanceTo(state, store);
+            current = current.advanceTo(state, directory::readBlob);
         }
         retirementListener.run();
     }
 
-    /** Pins the current set for a new {@code snapshot}, which counts as open until {@link #removeSnapshot}. */
-    synchronized TableSet addSnapshot(TableSnapshot snapshot) {
+    /** Pins {@code proposed}, or else the current set, for a new {@code snapshot}, which counts as open until {@link #removeSnapshot}. */
+    synchronized TableSet addSnapshot(TableSnapshot snapshot, @Nullable TableSet proposed) {
         startNanosBySnapshot.put(snapshot, System.nanoTime());
-        return pin(current);
+        return pin(proposed != null ? proposed : current);
     }
 
     synchronized void removeSnapshot(TableSnapshot snapshot) {

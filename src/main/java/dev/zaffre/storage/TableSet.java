@@ -3,12 +3,13 @@ package dev.zaffre.storage;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestCodec;
 import dev.zaffre.storage.manifest.ManifestIndex;
-import dev.zaffre.storage.replica.CatalogStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +31,23 @@ final class TableSet {
     }
 
     /** Returns the set of {@code next}, which shares the unchanged versions of this one. */
-    TableSet advanceTo(CatalogState next, CatalogStore store) throws IOException {
+    TableSet advanceTo(CatalogState next, ManifestCodec.BlobReader blobs) throws IOException {
         Map<String, TableVersion> tables = new TreeMap<>();
-        for (Map.Entry<String, String> table : next.manifestIds().entrySet()) {
-            boolean isUnchanged = table.getValue().equals(state.manifestIds().get(table.getKey()));
-            TableVersion previous = isUnchanged ? tablesByName.get(table.getKey()) : null;
+        for (Map.Entry<String, List<String>> table : next.blobIdsByTable().entrySet()) {
+            TableVersion previous = tablesByName.get(table.getKey());
+            boolean isUnchanged = table.getValue().equals(state.blobIdsByTable().get(table.getKey()));
             tables.put(
                     table.getKey(),
-                    previous != null ? previous : new TableVersion(store.readManifest(next, table.getValue())));
+                    previous != null && isUnchanged
+                            ? previous
+                            : new TableVersion(ManifestCodec.decode(table.getValue(), blobs)));
         }
         return new TableSet(next, tables);
+    }
+
+    /** Returns the table of this name, ignoring case. */
+    Optional<TableVersion> findTable(String name) {
+        return state.findTableName(name).map(tablesByName::get);
     }
 
     CatalogState getState() {

@@ -8,6 +8,7 @@ import dev.zaffre.plan.TableSchema;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The table versions that one query sees. No worker deletes their files until it is closed. Thread-safe. */
 public final class TableSnapshot implements AutoCloseable {
@@ -18,9 +19,10 @@ public final class TableSnapshot implements AutoCloseable {
     @GuardedBy("this")
     private boolean isClosed;
 
-    TableSnapshot(TablePins pins) {
+    /** Pins {@code proposed}, which is not published yet, or else the current tables. */
+    TableSnapshot(TablePins pins, @Nullable TableSet proposed) {
         this.pins = pins;
-        pinnedSets.add(pins.addSnapshot(this));
+        pinnedSets.add(pins.addSnapshot(this, proposed));
     }
 
     /** Returns the stored tables. The list is the same object in every snapshot until a table changes. */

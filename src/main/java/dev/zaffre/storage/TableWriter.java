@@ -1,6 +1,6 @@
 package dev.zaffre.storage;
 
-import static dev.zaffre.storage.CatalogPublisher.getIds;
+import static dev.zaffre.storage.WorkerCalls.getIds;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -17,7 +17,6 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.Rebalancer;
 import dev.zaffre.storage.manifest.StorageDirectory;
-import dev.zaffre.storage.replica.CatalogStore;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages;
@@ -25,7 +24,6 @@ import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,39 +38,37 @@ final class TableWriter {
 
     private final NodeAddress ownAddress;
     private final StorageDirectory directory;
-    private final CatalogStore store;
+
     private final TablePins pins;
     private final Holdings holdings;
-    private final CatalogPublisher publisher;
+    private final WorkerCalls workerCalls;
 
     TableWriter(
             NodeAddress ownAddress,
             StorageDirectory directory,
-            CatalogStore store,
             TablePins pins,
             Holdings holdings,
-            CatalogPublisher publisher) {
+            WorkerCalls workerCalls) {
         this.ownAddress = ownAddress;
         this.directory = directory;
-        this.store = store;
+
         this.pins = pins;
         this.holdings = holdings;
-        this.publisher = publisher;
+        this.workerCalls = workerCalls;
     }
 
     /** Blocks until the change is confirmed, and returns the name of the table. */
-    String applyChange(TableChange change, CatalogState state) throws IOException {
-        String name = resolveName(change, state);
-        Map<String, String> manifestIds = new HashMap<>(state.manifestIds());
+    synchronized String applyChange(TableChange request, CatalogChange change) throws IOException {
+        TableSet base = change.readLatestTables();
+        String name = resolveName(request, base.getState());
         try {
-            if (change.action() == Action.DROP) {
-                manifestIds.remove(name);
-            } else {
-                Source source = requireNonNull(change.source());
-                manifestIds.put(name, store.writeManifest(storeFiles(name, source, state)));
+            Manifest manifest = request.action() == Action.DROP
+                    ? null
+                    : storeFiles(name, requireNonNull(request.source()), base.getState());
+            while (!change.commitTable(base, name, manifest)) {
+                base = change.readLatestTables();
+                name = resolveName(request, base.getState());
             }
-            List<String> voterIds = getIds(publisher.listEligibleWorkers(state.drainedWorkerIds()));
-            publisher.publish(state, manifestIds, state.imports(), voterIds, state.drainedWorkerIds());
             return name;
         } finally {
             directory.deleteLinks();
@@ -98,7 +94,7 @@ final class TableWriter {
 
     /** Returns the manifest of a new version, once each worker has stored the files that it assigns. */
     private Manifest storeFiles(String name, Source source, CatalogState state) throws IOException {
-        List<Worker> workers = publisher.listEligibleWorkers(state.drainedWorkerIds());
+        List<Worker> workers = workerCalls.listEligibleWorkers(state.drainedWorkerIds());
         int replicaCount = chooseReplicaCount(source, workers.size(), state);
         if (source.onWorkers()) {
             return importShards(new DirectoryImport(name, source.directory()), state, workers, replicaCount);
@@ -108,26 +104,26 @@ final class TableWriter {
         for (SourceFile file : table.getFiles()) {
             directory.writeLink(file.getIndex(), file.path());
         }
-        return publisher.repeatAfterWorkerLoss(
+        return workerCalls.repeatAfterWorkerLoss(
                 state.drainedWorkerIds(), targets -> storeReplicas(manifest, targets, _ -> List.of(ownAddress)));
     }
 
     private Manifest importShards(DirectoryImport request, CatalogState state, List<Worker> workers, int replicaCount) {
         Set<String> expectedIds = Sets.union(Set.copyOf(state.workerIds()), Set.copyOf(getIds(workers)));
-        Manifest merged = publisher.repeatAfterWorkerLoss(state.drainedWorkerIds(), importers -> {
+        Manifest merged = workerCalls.repeatAfterWorkerLoss(state.drainedWorkerIds(), importers -> {
             requireWorkers(replicaCount, importers.size());
-            List<Manifest> shards = publisher.callWorkers(importers, StorageMessages.IMPORT_DIRECTORY, _ -> request);
+            List<Manifest> shards = workerCalls.callWorkers(importers, StorageMessages.IMPORT_DIRECTORY, _ -> request);
             ShardMerger merger = new ShardMerger(getIds(importers), shards);
             merger.requireEveryShard(expectedIds);
             return merger.mergeShards(replicaCount);
         });
         ManifestIndex index = new ManifestIndex(merged);
-        return publisher.repeatAfterWorkerLoss(state.drainedWorkerIds(), targets -> {
+        return workerCalls.repeatAfterWorkerLoss(state.drainedWorkerIds(), targets -> {
             Manifest stored =
                     storeReplicas(merged, targets, fileId -> listSources(requireNonNull(index.findEntry(fileId))));
             Map<String, Worker> targetsById = Maps.uniqueIndex(targets, Worker::id);
             StatisticsCollector collector = new StatisticsCollector(
-                    publisher,
+                    workerCalls,
                     stored,
                     entry -> requireNonNull(targetsById.get(entry.workerIds().getFirst())));
             return stored.withSample(collector.collectSample());
@@ -158,7 +154,7 @@ final class TableWriter {
         for (Manifest.Entry entry : manifest.entries()) {
             entries.add(entry.withWorkerIds(rebalancer.replaceWorkers(entry.workerIds())));
         }
-        publisher.copyFiles(entries, workers, listSources);
+        workerCalls.copyFiles(entries, workers, listSources);
         return manifest.withEntries(entries);
     }
 

@@ -17,9 +17,7 @@ import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.storage.replica.FileTransfer;
 import dev.zaffre.storage.replica.Reconciler;
 import dev.zaffre.storage.replica.StorageMessages;
-import dev.zaffre.storage.replica.StorageMessages.DescriptionRequest;
 import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
-import dev.zaffre.storage.replica.StorageMessages.FileDescriptions;
 import dev.zaffre.storage.replica.StorageMessages.QueryCount;
 import dev.zaffre.storage.replica.StorageMessages.Sample;
 import dev.zaffre.storage.replica.StorageMessages.SampleRequest;
@@ -162,13 +160,6 @@ public final class WorkerStorage implements AutoCloseable {
         });
         handlers.register(StorageMessages.IMPORT_DIRECTORY, (_, request) -> importDirectory(request));
         handlers.register(StorageMessages.SAMPLE_SPLITS, (_, request) -> sampleSplits(request));
-        handlers.register(StorageMessages.DESCRIBE_FILES, (_, request) -> describeFiles(request));
-    }
-
-    private FileDescriptions describeFiles(DescriptionRequest request) {
-        return new FileDescriptions(request.fileIds().stream()
-                .map(fileId -> getIndex(fileId).createEntry(request.columns()))
-                .toList());
     }
 
     private Sample sampleSplits(SampleRequest request) {

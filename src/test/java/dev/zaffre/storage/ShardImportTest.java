@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each worker imports a shard of its own, in a cluster that is large enough for two manifest stripes. */
+/** Each worker imports a shard of its own. */
 class ShardImportTest {
     private static final int WORKER_COUNT = 32;
     private static final int FILES_PER_SHARD = 4;
@@ -57,10 +57,9 @@ class ShardImportTest {
     }
 
     @Test
-    void workersStoreOneStripeEachAndAWriterWithoutItsDiskWaitsForEveryStripe() throws IOException {
+    void aWriterWithoutItsDiskWaitsForAMajority() throws IOException {
         cluster.changeTable(WRITER, IMPORT);
-        assertThat(cluster.listFiles(WRITER, ".manifest")).hasSize(2);
-        assertThat(WORKER_IDS).allMatch(id -> cluster.listFiles(id, ".manifest").size() == 1);
+        assertThat(cluster.listFiles(WRITER, ".manifest")).isNotEmpty();
         assertThat(hasTable(cluster.startCoordinator("coordinator-1"))).isTrue();
         cluster.close();
         cluster.eraseDisk(WRITER);
@@ -107,7 +106,7 @@ class ShardImportTest {
         Files.writeString(getShardDirectory(7).resolve("notes.txt"), "These are not rows.");
         assertThatThrownBy(() -> cluster.changeTable(WRITER, IMPORT))
                 .hasMessageContainingAll(WORKER_IDS.get(7), "t/notes.txt");
-        assertThat(readCatalog().manifestIds()).isEmpty();
+        assertThat(readCatalog().blobIdsByTable()).isEmpty();
     }
 
     private Path getShardDirectory(int workerIndex) {

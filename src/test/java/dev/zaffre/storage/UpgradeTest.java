@@ -17,7 +17,6 @@ import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +28,7 @@ class UpgradeTest {
             Type.BOOLEAN);
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored-format-1", "stored-format-2", "stored-format-3"})
+    @ValueSource(strings = {"stored-format-3"})
     void aStoredTableIsReadAndPrunedBeforeAndAfterAChange(String fixtureName, @TempDir Path root) throws IOException {
         try (StorageCluster cluster = new StorageCluster(root)) {
             startFromFixture(cluster, fixtureName);
@@ -42,27 +41,6 @@ class UpgradeTest {
             cluster.stopNode(WRITER);
             cluster.startNodes(1);
             assertItemsAreReadAndPruned(cluster);
-        }
-    }
-
-    /** The file has no {@code column_orders}, the names "a" and "é", and bounds in the order of signed bytes. */
-    @Test
-    void undefinedBoundsThatFormat2StoredPruneNothing(@TempDir Path root) throws IOException {
-        try (StorageCluster cluster = new StorageCluster(root)) {
-            startFromFixture(cluster, "stored-undefined-bounds");
-            Call filter = new Call(
-                    ScalarFunction.EQUAL,
-                    List.of(new ColumnReference(1, Type.VARCHAR), Literal.of(Type.VARCHAR, "a")),
-                    Type.BOOLEAN);
-            try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
-                PlanNode.Scan scan = StorageCluster.createScan(snapshot, "items", filter);
-                List<Split> splits = cluster.getWorker("worker-0")
-                        .storage()
-                        .indexSplits(snapshot.listSplits(scan))
-                        .listCandidates(scan);
-
-                assertThat(cluster.runScan("worker-0", scan, splits, 16)).containsExactly(List.of(0L, "a"));
-            }
         }
     }
 

@@ -34,10 +34,6 @@ public record Manifest(TableSchema schema, int replicaCount, List<Entry> entries
         public Entry withWorkerIds(List<String> newWorkerIds) {
             return new Entry(fileId, name, size, newWorkerIds, splitRowCounts, statistics);
         }
-
-        public Entry withStatistics(Map<String, ChunkStatistics> newStatistics) {
-            return new Entry(fileId, name, size, workerIds, splitRowCounts, newStatistics);
-        }
     }
 
     /** Identifies a split in every table version that has its file. */
@@ -79,11 +75,6 @@ public record Manifest(TableSchema schema, int replicaCount, List<Entry> entries
             keys.add(new SplitKey(entries.get(fileIndex).fileId(), (int) (splitId - firstSplitId)));
         }
         return keys;
-    }
-
-    /** Returns whether the table has rows but no statistics, as when its stored format is below 3. */
-    public boolean lacksStatistics() {
-        return sample.isEmpty() && schema.rowCount() > 0;
     }
 
     public Manifest withEntries(List<Entry> newEntries) {

@@ -9,20 +9,18 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Map;
 import java.util.zip.CRC32C;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * The file format of catalogs, manifests and file indexes: a CRC32C of the rest, a format version and a record in Smile,
- * which is deflated from format 2 on. Formats 1 and 2 may have bounds that Parquet leaves undefined, so their records are
- * decoded without statistics, which the nodes then read from the files again.
+ * The file format of catalogs, manifests and file indexes: a CRC32C of the rest, a format version and a deflated record in
+ * Smile.
  */
 public final class MetadataCodec {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
+    private static final int MIN_FORMAT_VERSION = 3;
     private static final int CHECKSUM_SIZE = 4;
     private static final int HEADER_SIZE = 8;
 
@@ -48,38 +46,24 @@ public final class MetadataCodec {
             throw new IOException("the " + bytes.length + " bytes do not match their checksum");
         }
         int version = header.getInt(CHECKSUM_SIZE);
-        if (version < 1 || version > FORMAT_VERSION) {
+        if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw createFormatError(
-                    recordClass, "the format version is " + version + ", expected 1 to " + FORMAT_VERSION);
+                    recordClass,
+                    "the format version is " + version + ", expected " + MIN_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         InputStream body = new ByteArrayInputStream(bytes, HEADER_SIZE, bytes.length - HEADER_SIZE);
-        Class<? extends Record> storedClass =
-                version == 1 && recordClass == Manifest.class ? Format1Manifest.class : recordClass;
+
         try {
-            Record value = Json.BINARY.readValue(version == 1 ? body : new InflaterInputStream(body), storedClass);
+            if (version == MIN_FORMAT_VERSION && recordClass == CatalogState.class) {
+                return recordClass.cast(decode(bytes, Format3Catalog.class).toState());
+            }
+            T value = Json.BINARY.readValue(new InflaterInputStream(body), recordClass);
             if (value == null) {
                 throw createFormatError(recordClass, "it is null");
             }
-            return recordClass.cast(version < FORMAT_VERSION ? upgradeRecord(value) : value);
+            return value;
         } catch (JacksonException e) {
             throw createFormatError(recordClass, e.getOriginalMessage());
-        }
-    }
-
-    private static Record upgradeRecord(Record value) {
-        try {
-            return switch (value) {
-                case Format1Manifest manifest -> manifest.upgrade();
-                case Manifest manifest ->
-                    manifest.withSample(List.of())
-                            .withEntries(manifest.entries().stream()
-                                    .map(entry -> entry.withStatistics(Map.of()))
-                                    .toList());
-                case FileIndex index -> new FileIndex(index.file(), index.layout(), null);
-                default -> value;
-            };
-        } catch (RuntimeException e) {
-            throw createFormatError(value.getClass(), e.toString());
         }
     }
 

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The table files on one node's disk: the catalog, manifest stripes, and a copy and an index of each data file. A write is
+ * The table files on one node's disk: the catalog, manifest blobs, and a copy and an index of each data file. A write is
  * atomic, and durable on return. A damaged metadata file reads as absent, because other nodes have it too.
  */
 public final class StorageDirectory {
@@ -48,8 +48,8 @@ public final class StorageDirectory {
         root = nodeDirectory.toAbsolutePath().resolve("tables");
     }
 
-    public static String getStripeName(String stripeId) {
-        return stripeId + MANIFEST_SUFFIX;
+    public static String getBlobName(String blobId) {
+        return blobId + MANIFEST_SUFFIX;
     }
 
     public static String getDataName(long fileId) {
@@ -87,26 +87,35 @@ public final class StorageDirectory {
         writeBytes(RESERVATION_NAME, MetadataCodec.encode(new Reservation(generation)));
     }
 
-    /** Returns a manifest stripe, if its content matches {@code stripeId}. */
-    public byte @Nullable [] readStripe(String stripeId) {
-        byte[] bytes = readBytes(getStripeName(stripeId));
-        return bytes != null && ContentHash.compute(bytes).equals(stripeId) ? bytes : null;
+    /** Returns a manifest blob, if its content matches {@code blobId}. */
+    public byte @Nullable [] findBlob(String blobId) {
+        byte[] bytes = readBytes(getBlobName(blobId));
+        return bytes != null && ContentHash.compute(bytes).equals(blobId) ? bytes : null;
     }
 
-    /** Stores a manifest stripe, and returns its id. */
-    public String writeStripe(byte[] bytes) throws IOException {
-        String stripeId = ContentHash.compute(bytes);
-        if (readStripe(stripeId) == null) {
-            writeBytes(getStripeName(stripeId), bytes);
+    /** Like {@link #findBlob}, but throws IOException if the blob is missing or damaged. */
+    public byte[] readBlob(String blobId) throws IOException {
+        byte[] bytes = findBlob(blobId);
+        if (bytes == null) {
+            throw new IOException("the manifest blob " + blobId + " is missing or damaged");
         }
-        return stripeId;
+        return bytes;
     }
 
-    /** Replaces the catalog, and deletes the stripes other than {@code stripeIds}, which are already stored. */
-    public void writeCatalog(CatalogState catalog, Collection<String> stripeIds) throws IOException {
+    /** Stores a manifest blob, and returns its id. */
+    public String writeBlob(byte[] bytes) throws IOException {
+        String blobId = ContentHash.compute(bytes);
+        if (findBlob(blobId) == null) {
+            writeBytes(getBlobName(blobId), bytes);
+        }
+        return blobId;
+    }
+
+    /** Replaces the catalog, and deletes the blobs other than {@code blobIds}, which are already stored. */
+    public void writeCatalog(CatalogState catalog, Collection<String> blobIds) throws IOException {
         writeBytes(CATALOG_NAME, MetadataCodec.encode(catalog));
         Set<String> currentNames =
-                stripeIds.stream().map(StorageDirectory::getStripeName).collect(Collectors.toSet());
+                blobIds.stream().map(StorageDirectory::getBlobName).collect(Collectors.toSet());
         for (String name : listNames()) {
             if (name.endsWith(MANIFEST_SUFFIX) && !currentNames.contains(name)) {
                 Files.deleteIfExists(root.resolve(name));

@@ -2,15 +2,15 @@ package dev.zaffre.storage.replica;
 
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.ContentHash;
-import dev.zaffre.storage.manifest.Manifest;
-import dev.zaffre.storage.manifest.ManifestStripes;
 import dev.zaffre.storage.manifest.MetadataCodec;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** One node's durable copy of the catalog and of its manifest stripes. Its generation never decreases. Thread-safe. */
@@ -21,41 +21,22 @@ public final class CatalogStore {
     }
 
     private final StorageDirectory directory;
-    private final Function<CatalogState, List<String>> listOwnStripeIds;
+    private final Function<CatalogState, Set<String>> listOwnStripeIds;
     private volatile CatalogState state;
     private volatile long reservedGeneration;
 
     /** A catalog that lacks one of the node's stripes counts as empty, so that the node pulls it again. */
-    public CatalogStore(StorageDirectory directory, Function<CatalogState, List<String>> listOwnStripeIds) {
+    public CatalogStore(StorageDirectory directory, Function<CatalogState, Set<String>> listOwnStripeIds) {
         this.directory = directory;
         this.listOwnStripeIds = listOwnStripeIds;
         CatalogState stored = directory.readCatalog();
-        boolean isComplete = listOwnStripeIds.apply(stored).stream().allMatch(id -> directory.readStripe(id) != null);
+        boolean isComplete = listOwnStripeIds.apply(stored).stream().allMatch(id -> directory.findBlob(id) != null);
         state = isComplete ? stored : CatalogState.EMPTY;
         reservedGeneration = directory.readReservedGeneration();
     }
 
     public CatalogState getState() {
         return state;
-    }
-
-    /** Reads a manifest of {@code catalog} from a coordinator's store. */
-    public Manifest readManifest(CatalogState catalog, String manifestId) throws IOException {
-        return MetadataCodec.decode(readManifestBytes(catalog, manifestId), Manifest.class);
-    }
-
-    /** Stores a whole manifest until the next catalog is stored, and returns its id. */
-    public String writeManifest(Manifest manifest) throws IOException {
-        return directory.writeStripe(MetadataCodec.encode(manifest));
-    }
-
-    /** Stores the stripes, for {@code workerCount} workers, of a current or a just written manifest. Returns their ids. */
-    public List<String> writeStripes(String manifestId, int workerCount) throws IOException {
-        List<String> stripeIds = new ArrayList<>();
-        for (byte[] stripe : ManifestStripes.splitManifest(readManifestBytes(state, manifestId), workerCount)) {
-            stripeIds.add(directory.writeStripe(stripe));
-        }
-        return stripeIds;
     }
 
     /** Stores {@code next}, whose stripes are stored. Returns false if it is not newer. */
@@ -101,21 +82,17 @@ public final class CatalogStore {
         }
     }
 
-    private byte[] readManifestBytes(CatalogState catalog, String manifestId) throws IOException {
-        return ManifestStripes.assembleManifest(catalog.listStripeIds(manifestId), directory::readStripe);
-    }
-
     /** Fails before it reads anything if a stripe has no source, because each report repeats the attempt until then. */
-    private void pullStripes(List<String> stripeIds, StripeSources sources) throws IOException {
+    private void pullStripes(Collection<String> stripeIds, StripeSources sources) throws IOException {
         for (String stripeId : stripeIds) {
             if (sources.listSources(stripeId).isEmpty()
-                    && !Files.exists(directory.resolve(StorageDirectory.getStripeName(stripeId)))) {
+                    && !Files.exists(directory.resolve(StorageDirectory.getBlobName(stripeId)))) {
                 throw new IOException("no connected worker has the manifest stripe " + stripeId);
             }
         }
         for (String stripeId : stripeIds) {
-            if (directory.readStripe(stripeId) == null) {
-                directory.writeStripe(downloadStripe(stripeId, sources.listSources(stripeId)));
+            if (directory.findBlob(stripeId) == null) {
+                directory.writeBlob(downloadStripe(stripeId, sources.listSources(stripeId)));
             }
         }
     }
@@ -124,7 +101,7 @@ public final class CatalogStore {
         List<String> failures = new ArrayList<>();
         for (Connection source : sources) {
             try {
-                byte[] bytes = FileTransfer.downloadBytes(source, StorageDirectory.getStripeName(stripeId));
+                byte[] bytes = FileTransfer.downloadBytes(source, StorageDirectory.getBlobName(stripeId));
                 if (ContentHash.compute(bytes).equals(stripeId)) {
                     return bytes;
                 }

@@ -130,21 +130,8 @@ public final class FileStore {
         directory.deleteCopy(fileId);
     }
 
-    /** Adds the statistics to an index of an earlier format. A damaged copy gets none, and fails its verification. */
-    private FileIndex upgradeIndex(FileIndex index) {
-        FileIndex upgraded = index;
-        try {
-            upgraded = new FileIndex(
-                    index.file(), index.layout(), createFile(index).readStatistics());
-            directory.writeIndex(upgraded);
-        } catch (IOException e) {
-            LOGGER.warn("Cannot upgrade the index of {}: {}", index.file().name(), e.toString());
-        }
-        return upgraded;
-    }
-
     private void addFile(FileIndex index) {
-        heldFiles.put(index.file().id(), createFile(index.statistics() == null ? upgradeIndex(index) : index));
+        heldFiles.put(index.file().id(), createFile(index));
         damagedFileNames.remove(index.file().id());
     }
 

@@ -4,14 +4,11 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.parquet.ChunkDecoder;
 import dev.zaffre.storage.parquet.ChunkLocation;
 import dev.zaffre.storage.parquet.ChunkLocation.ByteRange;
-import dev.zaffre.storage.parquet.ChunkStatistics;
-import dev.zaffre.storage.parquet.ParquetFile;
 import dev.zaffre.storage.parquet.ParquetLayout;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -19,7 +16,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.BiConsumer;
 
 /** A worker's copy of a data file. Every read verifies the block checksums. Thread-safe. */
@@ -76,18 +72,6 @@ public final class LocalFile {
             for (long offset = 0; offset < size; offset += buffer.byteSize()) {
                 readBlocks(channel, offset, buffer.asSlice(0, Math.min(buffer.byteSize(), size - offset)));
             }
-        }
-    }
-
-    /** Returns the statistics in the copy's footer, by split and then by column. */
-    List<List<ChunkStatistics>> readStatistics() throws IOException {
-        try (Arena arena = Arena.ofConfined();
-                MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-            MemorySegment content =
-                    ParquetFile.mapFile(path, arena).asSlice(0, getFile().size());
-            long offset = ParquetFile.findFooterOffset(content) / DataFile.BLOCK_SIZE * DataFile.BLOCK_SIZE;
-            getFile().verifyBlocks(offset, content.asSlice(offset));
-            return ParquetFile.readStatistics(content, getLayout(), memory);
         }
     }
 

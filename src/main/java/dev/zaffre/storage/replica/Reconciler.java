@@ -69,8 +69,7 @@ public final class Reconciler {
         this.recoveryTimeout = recoveryTimeout;
         this.repairRate = repairRate;
         directory.deleteTemporaryFiles();
-        String workerId = transport.getSelf().nodeId();
-        catalog = new CatalogStore(directory, state -> state.listAssignedStripeIds(workerId));
+        catalog = new CatalogStore(directory, CatalogState::listBlobIds);
         files = new FileStore(directory, () -> {
             reporter.reportToAll();
             requestRound();

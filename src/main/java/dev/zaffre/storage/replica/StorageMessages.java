@@ -25,9 +25,7 @@ public final class StorageMessages {
     /** To a worker: return the statistics of splits that you hold. */
     public static final RequestType<SampleRequest, Sample> SAMPLE_SPLITS =
             new RequestType<>("storage.sample_splits", SampleRequest.class, Sample.class);
-    /** To a worker: return the manifest entries, without workers, of files that you hold. */
-    public static final RequestType<DescriptionRequest, FileDescriptions> DESCRIBE_FILES =
-            new RequestType<>("storage.describe_files", DescriptionRequest.class, FileDescriptions.class);
+
     /** To a worker: store the generation and your manifest stripes of the sender's next catalog durably. */
     public static final RequestType<Preparation, Empty> PREPARE_CATALOG =
             new RequestType<>("storage.prepare_catalog", Preparation.class, Empty.class);
@@ -85,12 +83,6 @@ public final class StorageMessages {
 
     /** The response to {@link #SAMPLE_SPLITS}. */
     public record Sample(List<Manifest.SampledSplit> splits) {}
-
-    /** The request of {@link #DESCRIBE_FILES}. */
-    public record DescriptionRequest(List<Long> fileIds, List<Column> columns) {}
-
-    /** The response to {@link #DESCRIBE_FILES}. */
-    public record FileDescriptions(List<Manifest.Entry> entries) {}
 
     /** The request of {@link #PREPARE_CATALOG}. */
     public record Preparation(long previousGeneration, long generation, List<String> stripeIds) {}

@@ -18,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import java.util.zip.DeflaterOutputStream;
@@ -34,13 +33,11 @@ class StoredFormatTest {
     private record UnknownCatalog(String unknownField) {}
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored-format-1", "stored-format-2", "stored-format-3"})
+    @ValueSource(strings = {"stored-format-3"})
     void everyFormatOpensWhole(String fixtureName) throws IOException {
         StorageDirectory directory = new StorageDirectory(Path.of("src/test/resources", fixtureName));
         CatalogState catalog = directory.readCatalog();
-        List<String> stripeIds = catalog.listStripeIds(catalog.manifestIds().get("items"));
-        Manifest manifest = MetadataCodec.decode(
-                ManifestStripes.assembleManifest(stripeIds, directory::readStripe), Manifest.class);
+        Manifest manifest = ManifestCodec.decode(catalog.blobIdsByTable().get("items"), directory::readBlob);
         Manifest.Entry entry = manifest.entries().getFirst();
         FileIndex index = directory.readIndex(entry.fileId());
         byte[] content = Files.readAllBytes(directory.resolve(StorageDirectory.getDataName(entry.fileId())));
@@ -75,15 +72,17 @@ class StoredFormatTest {
 
     @ParameterizedTest
     @Tag(Fuzzer.TAG)
-    @ValueSource(strings = {"stored-format-1", "stored-format-2", "stored-format-3"})
+    @ValueSource(strings = {"stored-format-3"})
     void malformedMetadataIsRefused(String fixtureName) throws Exception {
         StorageDirectory directory = new StorageDirectory(Path.of("src/test/resources", fixtureName));
         long fileId = directory.listFileIds().iterator().next();
 
-        fuzzRecord(Files.readAllBytes(directory.resolve(StorageDirectory.CATALOG_NAME)), CatalogState.class);
+        fuzzRecord(Files.readAllBytes(directory.resolve(StorageDirectory.CATALOG_NAME)), Format3Catalog.class);
         fuzzRecord(Files.readAllBytes(directory.resolve(StorageDirectory.getIndexName(fileId))), FileIndex.class);
         fuzzRecord(
-                directory.readStripe(directory.readCatalog().listAllStripeIds().getFirst()), Manifest.class);
+                directory.readBlob(
+                        directory.readCatalog().listBlobIds().iterator().next()),
+                Manifest.class);
     }
 
     private static void fuzzRecord(byte[] file, Class<? extends Record> recordClass) throws Exception {

@@ -1,0 +1,123 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.Holdings.Worker;
+import dev.zaffre.storage.replica.StorageMessages;
+import dev.zaffre.storage.replica.StorageMessages.FileCopies;
+import dev.zaffre.storage.replica.StorageMessages.FileCopy;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.RequestType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The calls of a table change to the workers. Its methods block. Thread-safe. */
+final class WorkerCalls {
+    /** A lost worker ends a call earlier, by its connection. */
+    private static final Duration COPY_TIMEOUT = Duration.ofHours(12);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCalls.class);
+    private static final int MAX_REPETITION_COUNT = 8;
+
+    private final Holdings holdings;
+
+    WorkerCalls(Holdings holdings) {
+        this.holdings = holdings;
+    }
+
+    /** Returns the connected workers that may be assigned files. */
+    List<Worker> listEligibleWorkers(Set<String> drainedWorkerIds) {
+        return holdings.listWorkers().stream()
+                .filter(worker -> worker.connection().isOpen() && !drainedWorkerIds.contains(worker.id()))
+                .toList();
+    }
+
+    /** Runs a step that precedes the publication, and again whenever it fails while a worker is lost. */
+    <T> T repeatAfterWorkerLoss(Set<String> drainedWorkerIds, Function<List<Worker>, T> runOnEligibleWorkers) {
+        for (int repetitionCount = 0; ; repetitionCount++) {
+            List<Worker> workers = holdings.listWorkers();
+            try {
+                return runOnEligibleWorkers.apply(listEligibleWorkers(drainedWorkerIds));
+            } catch (ZaffreException e) {
+                if (repetitionCount == MAX_REPETITION_COUNT
+                        || workers.stream()
+                                .allMatch(worker -> worker.connection().isOpen())) {
+                    throw e;
+                }
+                LOGGER.warn("A change continues with the remaining workers: {}", e.getMessage());
+            }
+        }
+    }
+
+    /** Blocks until each of {@code workers} has stored the files that {@code entries} assign to it. */
+    void copyFiles(List<Manifest.Entry> entries, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
+        Map<String, List<FileCopy>> copiesByWorkerId = new HashMap<>();
+        for (Manifest.Entry entry : entries) {
+            FileCopy copy = new FileCopy(entry.fileId(), listSources.apply(entry.fileId()));
+            entry.workerIds()
+                    .forEach(id -> copiesByWorkerId
+                            .computeIfAbsent(id, _ -> new ArrayList<>())
+                            .add(copy));
+        }
+        callWorkers(
+                workers,
+                StorageMessages.COPY_FILES,
+                worker -> new FileCopies(copiesByWorkerId.getOrDefault(worker.id(), List.of())));
+    }
+
+    /** Calls every worker at once. Throws the first failure, with the worker's id, after every call has ended. */
+    <H, R> List<R> callWorkers(List<Worker> workers, RequestType<H, R> type, Function<Worker, H> createRequest) {
+        List<CompletableFuture<R>> calls = callAndWait(workers, type, createRequest, COPY_TIMEOUT);
+        List<R> responses = new ArrayList<>();
+        for (CompletableFuture<R> call : calls) {
+            if (call.isCompletedExceptionally()) {
+                ZaffreException cause = ZaffreException.from(call.exceptionNow());
+                String workerId = workers.get(responses.size()).id();
+                throw new ZaffreException(cause.getCode(), workerId + ": " + cause.getMessage(), cause);
+            }
+            responses.add(call.resultNow());
+        }
+        return responses;
+    }
+
+    static List<String> getIds(List<Worker> workers) {
+        return workers.stream().map(Worker::id).toList();
+    }
+
+    /** Calls every worker at once, and returns the ids of those that succeed. */
+    static <H> List<String> listSucceedingWorkers(
+            List<Worker> workers, RequestType<H, Empty> type, Function<Worker, H> createRequest) {
+        List<CompletableFuture<Empty>> calls =
+                callAndWait(workers, type, createRequest, CatalogPublisher.PUBLICATION_TIMEOUT);
+        return IntStream.range(0, workers.size())
+                .filter(index -> !calls.get(index).isCompletedExceptionally())
+                .mapToObj(index -> workers.get(index).id())
+                .toList();
+    }
+
+    /** Returns the completed call of each worker. */
+    private static <H, R> List<CompletableFuture<R>> callAndWait(
+            List<Worker> workers, RequestType<H, R> type, Function<Worker, H> createRequest, Duration timeout) {
+        long startNanos = System.nanoTime();
+        List<CompletableFuture<R>> calls = workers.stream()
+                .map(worker -> worker.connection().call(type, createRequest.apply(worker), timeout))
+                .toList();
+        calls.forEach(call -> call.handle((_, _) -> Empty.INSTANCE).join());
+        long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        LOGGER.info("{} took {} ms on {} workers", type.name(), millis, workers.size());
+        return calls;
+    }
+}

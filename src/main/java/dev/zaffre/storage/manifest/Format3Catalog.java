@@ -1,0 +1,38 @@
+package dev.zaffre.storage.manifest;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The catalog that every node stored in format 3.
+ *
+ * @param workerIds the workers at the time of the change; at least half of them stored a confirmed change
+ * @param manifestIds by table name, the {@link ContentHash} of the encoded manifest
+ * @param stripeIds by manifest id, the blobs whose concatenation is the manifest
+ */
+public record Format3Catalog(
+        long clusterId,
+        long generation,
+        List<String> workerIds,
+        Set<String> drainedWorkerIds,
+        Map<String, String> manifestIds,
+        Map<String, List<String>> stripeIds,
+        Map<String, Import> imports) {
+    /** See {@link CatalogState.Import}. */
+    public record Import(String sourceFingerprint, String manifestId) {}
+
+    /** Returns the same tables in format 4, where each of these manifests is one blob. */
+    public CatalogState toState() {
+        return new CatalogState(
+                clusterId,
+                generation,
+                workerIds,
+                drainedWorkerIds,
+                Maps.transformValues(manifestIds, List::of),
+                Maps.transformValues(
+                        imports,
+                        last -> new CatalogState.Import(last.sourceFingerprint(), List.of(last.manifestId()))));
+    }
+}
