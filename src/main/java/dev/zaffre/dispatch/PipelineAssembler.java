@@ -10,6 +10,7 @@ import dev.zaffre.exchange.InboundStreams;
 import dev.zaffre.exchange.InputOrder;
 import dev.zaffre.exchange.OutputOperator;
 import dev.zaffre.exchange.Partitioner;
+import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.LimitOperator;
 import dev.zaffre.execution.Operator;
@@ -28,7 +29,8 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanStatistics;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ final class PipelineAssembler {
     /** The factories of all steps but a RemoteSource, which differs for each task. */
     private final List<OperatorFactory> sharedFactories = new ArrayList<>();
 
-    private long reportedSplitCount;
+    private final AtomicBoolean hasReportedSplits = new AtomicBoolean();
 
     PipelineAssembler(
             TaskGroup group,
@@ -76,7 +78,9 @@ final class PipelineAssembler {
     /** Returns the factories of task {@code taskIndex}, from its source to its sink. */
     List<OperatorFactory> assembleTask(int taskIndex) {
         List<OperatorFactory> factories = new ArrayList<>(sharedFactories);
-        LongSupplier splitCount = this::takeCompletedSplitCount;
+        TaskCoverage task = new TaskCoverage(group);
+        task.trackLimits(factories);
+        Supplier<SplitCoverage> coverage = () -> task.computeCoverage(takeScanCoverage(), hasScanEnded());
         if (source instanceof PlanNode.RemoteSource) {
             InboundStreams streams = exchanges.openInput(
                     group.firstTaskId() + taskIndex, group.input().streamCount(), fragment.memory());
@@ -87,9 +91,9 @@ final class PipelineAssembler {
                         openSinks(taskIndex, context).getFirst())));
             }
             factories.addFirst(context -> createExchangeSource(streams, context));
-            splitCount = streams::getSplitCount;
+            coverage = () -> task.computeCoverage(streams.getCoverage(), streams.hasEnded());
         }
-        factories.add(createOutputFactory(taskIndex, splitCount));
+        factories.add(createOutputFactory(taskIndex, coverage));
         return meters.meterOperators(factories);
     }
 
@@ -134,7 +138,7 @@ final class PipelineAssembler {
         return new SortedMerge(sources, types, input.mergeOrder(), context);
     }
 
-    private OperatorFactory createOutputFactory(int taskIndex, LongSupplier splitCount) {
+    private OperatorFactory createOutputFactory(int taskIndex, Supplier<SplitCoverage> coverage) {
         return context -> {
             List<FrameSink> sinks = openSinks(taskIndex, context);
             Partitioner partitioner = createPartitioner(sinks.size(), context);
@@ -143,7 +147,7 @@ final class PipelineAssembler {
                     sinks,
                     partitioner,
                     group.route().hashesRows(),
-                    splitCount,
+                    coverage,
                     context);
         };
     }
@@ -171,10 +175,14 @@ final class PipelineAssembler {
         };
     }
 
-    /** Returns the completed splits that no other task of the group has reported. */
-    private synchronized long takeCompletedSplitCount() {
-        long count = countCompletedSplits() + group.splits().prunedCount() - reportedSplitCount;
-        reportedSplitCount += count;
-        return count;
+    private boolean hasScanEnded() {
+        return source instanceof PlanNode.Scan && countCompletedSplits() == countSplits();
+    }
+
+    /** The first task that ends after the group's last split reports all of them. */
+    private SplitCoverage takeScanCoverage() {
+        return hasScanEnded() && hasReportedSplits.compareAndSet(false, true)
+                ? SplitCoverage.ofScan(group.fragmentId(), group.splits().covered())
+                : SplitCoverage.NONE;
     }
 }

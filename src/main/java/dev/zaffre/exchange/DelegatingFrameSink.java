@@ -23,8 +23,8 @@ public abstract class DelegatingFrameSink implements FrameSink {
     }
 
     @Override
-    public void finish(long splitCount) {
-        delegate.finish(splitCount);
+    public void finish(SplitCoverage coverage) {
+        delegate.finish(coverage);
     }
 
     @Override

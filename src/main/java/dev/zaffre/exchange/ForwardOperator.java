@@ -28,7 +28,7 @@ public final class ForwardOperator implements SourceOperator {
                 cursor.releaseFrame();
             }
             if (cursor.isFinished()) {
-                sink.finish(streams.getSplitCount());
+                sink.finish(streams.getCoverage());
                 sinkFinished = true;
             }
         }

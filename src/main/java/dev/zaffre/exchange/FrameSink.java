@@ -12,8 +12,8 @@ public interface FrameSink {
     /** Takes a copy of {@code frame}. It accepts frames at any time; the writer pauses as {@link #flush} tells it. */
     void write(Buffer frame, FrameTag tag);
 
-    /** Ends the output, and reports how many splits it accounts for. */
-    void finish(long splitCount);
+    /** Ends the output, and reports the splits that it accounts for. */
+    void finish(SplitCoverage coverage);
 
     /**
      * Passes on what it can, and returns the future after which to call again if the writer must pause. After

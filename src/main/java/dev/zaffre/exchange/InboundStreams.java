@@ -24,7 +24,8 @@ public final class InboundStreams {
     private final int[] windows;
     private final long totalWindow;
     private int maxWindow;
-    private long splitCount;
+    private SplitCoverage coverage = SplitCoverage.NONE;
+    private int endedCount;
 
     /** All streams together have up to {@code maxTotalWindow} bytes in flight, unless each is down to the initial window. */
     InboundStreams(Inbox inbox, int inputCount, int maxTotalWindow, MemoryContext memory) {
@@ -41,8 +42,13 @@ public final class InboundStreams {
     }
 
     /** Returns the splits that the streams that have ended account for. */
-    public long getSplitCount() {
-        return splitCount;
+    public SplitCoverage getCoverage() {
+        return coverage;
+    }
+
+    /** Returns whether the task has taken the end marker of every stream. */
+    public boolean hasEnded() {
+        return endedCount == rowCounts.length;
     }
 
     /** Returns a reader of every stream, in {@code order}, which is not MERGED. */
@@ -78,7 +84,8 @@ public final class InboundStreams {
         if (end == null) {
             grantCredit(delivery, inputIndex);
         } else if (end.rowCount() == rowCounts[inputIndex]) {
-            splitCount += end.splitCount();
+            coverage = coverage.add(end.coverage());
+            endedCount++;
         } else {
             throw new ZaffreException(
                     ErrorCode.INTERNAL_ERROR,

@@ -65,9 +65,9 @@ final class OutboundStream implements FrameSink {
     }
 
     @Override
-    public void finish(long splitCount) {
+    public void finish(SplitCoverage coverage) {
         finished = true;
-        unsentEnd = new End(rowCount, splitCount);
+        unsentEnd = new End(rowCount, coverage);
     }
 
     @Override

@@ -10,7 +10,7 @@ import dev.zaffre.execution.rows.ScratchArrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The last operator of a task: it partitions rows among the task's sinks, and encodes them. */
@@ -20,7 +20,7 @@ public final class OutputOperator implements Operator {
 
     private final List<FrameSink> sinks;
     private final @Nullable Partitioner partitioner;
-    private final LongSupplier splitCount;
+    private final Supplier<SplitCoverage> coverage;
     private final boolean hashesRows;
     private final FrameAssembler assembler;
     private final CpuAccount cpuAccount;
@@ -38,20 +38,20 @@ public final class OutputOperator implements Operator {
      *
      * @param partitioner absent for a single sink
      * @param hashesRows whether the rows are result rows, whose frames carry a {@link RowHasher} sum
-     * @param splitCount the splits that this task accounts for, read at the end of its input
+     * @param coverage the splits that this task accounts for, read at the end of its input
      */
     public OutputOperator(
             List<Type> types,
             List<FrameSink> sinks,
             @Nullable Partitioner partitioner,
             boolean hashesRows,
-            LongSupplier splitCount,
+            Supplier<SplitCoverage> coverage,
             OperatorContext context) {
         this.sinks = sinks;
         this.hashesRows = hashesRows;
         cpuAccount = context.getFragment().cpuAccount();
         this.partitioner = partitioner;
-        this.splitCount = splitCount;
+        this.coverage = coverage;
         List<Integer> hashKeys = partitioner == null ? List.of() : partitioner.listHashKeys();
         assembler = new FrameAssembler(types, sinks, hashKeys, hashesRows, context.getMemory());
         batchSize = context.getBatchSize();
@@ -85,9 +85,9 @@ public final class OutputOperator implements Operator {
     public void finishInput() {
         inputFinished = true;
         assembler.writeFrames(true);
-        // Each split is reported to one consumer only, so that the counts add up at the root.
-        sinks.getFirst().finish(splitCount.getAsLong());
-        sinks.subList(1, sinks.size()).forEach(sink -> sink.finish(0));
+        // Each split is reported to one consumer only, so that the sets add up at the root.
+        sinks.getFirst().finish(coverage.get());
+        sinks.subList(1, sinks.size()).forEach(sink -> sink.finish(SplitCoverage.NONE));
         flushSinks();
     }
 

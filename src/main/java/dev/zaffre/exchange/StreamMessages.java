@@ -32,7 +32,7 @@ final class StreamMessages {
             @Nullable End end) {}
 
     /** The end marker. Only this ends a stream; a closed connection never does. */
-    record End(long rowCount, long splitCount) {}
+    record End(long rowCount, SplitCoverage coverage) {}
 
     /** Lets the sender continue while it has sent fewer than {@code consumedBytes + window} bytes. */
     record Credit(StreamId stream, long consumedBytes, int window) {}

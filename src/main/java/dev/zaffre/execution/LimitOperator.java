@@ -23,8 +23,13 @@ public final class LimitOperator extends StreamingOperator {
         return emittedCount == 0 ? null : batch.slice(skippedCount, emittedCount);
     }
 
+    /** Returns whether the operator has emitted {@code limit} rows. */
+    public boolean isSatisfied() {
+        return rowsToEmit == 0;
+    }
+
     @Override
     public boolean isFinished() {
-        return rowsToEmit == 0 || super.isFinished();
+        return isSatisfied() || super.isFinished();
     }
 }

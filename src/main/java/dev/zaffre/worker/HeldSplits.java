@@ -1,9 +1,13 @@
 package dev.zaffre.worker;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.zaffre.dispatch.layout.FileCopies;
 import dev.zaffre.dispatch.layout.ScanSpec;
+import dev.zaffre.dispatch.layout.SplitAssignment;
 import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
-import dev.zaffre.dispatch.layout.WorkerStates;
+import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.Split;
 import dev.zaffre.storage.SplitIndex;
@@ -16,14 +20,22 @@ import java.util.stream.IntStream;
 
 /** The splits of one table version that this worker holds. Thread-safe. */
 final class HeldSplits {
-    /** The ids of the splits that this worker reads while the workers have {@code shares}. */
+    /** Interactive attempts, batch attempts and backups have different assignments at the same time. */
+    private static final int MAX_CACHED_ASSIGNMENT_COUNT = 16;
+
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-    private record Assignment(byte[] shares, int[] sortedIds) {}
+    private record OwnSplits(int[] sortedIds, SplitSet set) {
+        OwnSplits(int[] sortedIds) {
+            this(sortedIds, SplitSet.of(IntStream.of(sortedIds)));
+        }
+    }
 
     private final List<FileCopies> files;
     private final SplitIndex index;
     private final int ownIndex;
-    private volatile Assignment lastAssignment = new Assignment(new byte[0], new int[0]);
+    private final LoadingCache<SplitAssignment, OwnSplits> splitsByAssignment = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHED_ASSIGNMENT_COUNT)
+            .build(CacheLoader.from(this::findOwnSplits));
 
     /** {@code files} are in table order. */
     HeldSplits(List<FileCopies> files, int ownIndex, WorkerStorage storage) {
@@ -33,31 +45,23 @@ final class HeldSplits {
                 files.stream().flatMap(file -> file.listSplits().stream()).toList());
     }
 
-    AssignedSplits selectSplits(PlanNode.Scan scan, ScanSpec spec, WorkerStates workers) {
-        int[] ownIds = listOwnIds(workers);
-        int[] ids = spec.splitIds() == null
-                ? ownIds
-                : IntStream.of(ownIds)
+    AssignedSplits selectSplits(PlanNode.Scan scan, ScanSpec spec, SplitAssignment assignment) {
+        OwnSplits own = splitsByAssignment.getUnchecked(assignment);
+        OwnSplits selected = spec.splitIds() == null
+                ? own
+                : new OwnSplits(IntStream.of(own.sortedIds())
                         .filter(BitSet.valueOf(spec.splitIds())::get)
-                        .toArray();
+                        .toArray());
         List<Split> scanned = new ArrayList<>(index.listCandidates(scan));
-        scanned.removeIf(split -> Arrays.binarySearch(ids, split.id()) < 0);
-        return new AssignedSplits(scanned, ids.length - scanned.size());
+        scanned.removeIf(split -> Arrays.binarySearch(selected.sortedIds(), split.id()) < 0);
+        return new AssignedSplits(scanned, selected.set());
     }
 
-    /** The holders of a split agree on which of them reads it, because they apply the same rule to the same states. */
-    private int[] listOwnIds(WorkerStates workers) {
-        Assignment assignment = lastAssignment;
-        if (!Arrays.equals(assignment.shares(), workers.shares())) {
-            assignment = new Assignment(
-                    workers.shares(),
-                    files.stream()
-                            .flatMap(file -> file.listSplits().stream()
-                                    .filter(split -> workers.chooseHolder(file.holders(), split) == ownIndex))
-                            .mapToInt(Split::id)
-                            .toArray());
-            lastAssignment = assignment;
-        }
-        return assignment.sortedIds();
+    private OwnSplits findOwnSplits(SplitAssignment assignment) {
+        return new OwnSplits(files.stream()
+                .flatMap(file -> file.listSplits().stream()
+                        .filter(split -> assignment.chooseReader(file.holders(), split) == ownIndex))
+                .mapToInt(Split::id)
+                .toArray());
     }
 }

@@ -7,6 +7,7 @@ import dev.zaffre.dispatch.ControlMessages.Members;
 import dev.zaffre.dispatch.ControlMessages.TableInView;
 import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.ScanSpec;
+import dev.zaffre.dispatch.layout.SplitAssignment;
 import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
@@ -14,6 +15,7 @@ import dev.zaffre.storage.WorkerStorage;
 import dev.zaffre.transport.Connection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -48,7 +50,8 @@ final class WorkerView {
         }
         TableInView table = new TableInView(id, scan.tableName(), scan.tableVersion());
         return Futures.getOrFetch(splitsByTable, table, () -> fetchSplits(table, storage))
-                .thenApply(splits -> splits.selectSplits(scan, spec, layout.workers()));
+                .thenApply(splits -> splits.selectSplits(
+                        scan, spec, new SplitAssignment(layout.workers(), getOwnIndex(), Set.of())));
     }
 
     private CompletableFuture<HeldSplits> fetchSplits(TableInView table, WorkerStorage storage) {

@@ -71,7 +71,7 @@ final class FrameAssemblerTest {
         }
 
         @Override
-        public void finish(long splitCount) {}
+        public void finish(SplitCoverage coverage) {}
 
         @Override
         public CompletableFuture<?> flush() {

@@ -80,7 +80,7 @@ class InboundStreamsTest {
             }
             cursor.releaseFrame();
 
-            assertThat(streams.getSplitCount()).isEqualTo(INPUT_COUNT);
+            assertThat(streams.getCoverage()).isEqualTo(SplitCoverage.ofScan(0, SplitSet.ofRange(0, INPUT_COUNT)));
             assertThat(
                             order == InputOrder.SEQUENTIAL
                                     ? frameIds
@@ -95,7 +95,7 @@ class InboundStreamsTest {
     @Test
     void anEndMarkerThatCountsMoreRowsThanArrivedIsAnError() {
         FrameCursor cursor = exchanges.openInput(TASK_ID, 1, memory).openOne(0);
-        offer(exchanges.getInbox(TASK_ID), createFrame(0, 0, new End(2, 1)));
+        offer(exchanges.getInbox(TASK_ID), createFrame(0, 0, new End(2, SplitCoverage.NONE)));
 
         assertThatThrownBy(cursor::poll).hasMessageContaining("ended after 1 of 2 rows");
         assertThat(cursor.isFinished()).isFalse();
@@ -120,8 +120,8 @@ class InboundStreamsTest {
     /** Returns the messages of every input in random order. An end marker is either alone or on the last frame. */
     private static List<Data> createMessages(Random random) {
         List<Data> messages = new ArrayList<>();
-        End end = new End(FRAMES_PER_INPUT, 1);
         for (int inputIndex = 0; inputIndex < INPUT_COUNT; inputIndex++) {
+            End end = new End(FRAMES_PER_INPUT, SplitCoverage.ofScan(0, SplitSet.ofRange(inputIndex, inputIndex + 1)));
             boolean isEndAlone = random.nextBoolean();
             for (int sequence = 0; sequence < FRAMES_PER_INPUT; sequence++) {
                 messages.add(createFrame(

@@ -6,6 +6,7 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
+import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ final class CollectingTarget implements ResultTarget {
             }
 
             @Override
-            public void finish(long splitCount) {
+            public void finish(SplitCoverage coverage) {
                 complete = true;
             }
 

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
+import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,7 @@ final class DiscardingTarget implements ResultTarget, FrameSink {
     public void write(Buffer frame, FrameTag tag) {}
 
     @Override
-    public void finish(long splitCount) {
+    public void finish(SplitCoverage coverage) {
         complete = true;
     }
 

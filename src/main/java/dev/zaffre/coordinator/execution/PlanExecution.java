@@ -203,8 +203,10 @@ final class PlanExecution {
         Attempt.Owner owner = new Attempt.Owner(
                 attemptMonitor,
                 acceptance,
-                context -> SplitCountCheck.create(
-                        new PermitReleasingSink(target.openSink(context), permit), layout.getSpec()),
+                context -> new CoverageCheck(
+                        new PermitReleasingSink(target.openSink(context), permit),
+                        request.plan().fragments(),
+                        layout.getSpec().scansByFragment()),
                 () -> retries.allowsMove(getTimeSince(attemptStartNanos))
                         && target.isRetrySafe()
                         && canAvoidSilentWorkers(request));

@@ -6,6 +6,7 @@ import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.RowHasher;
+import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
@@ -133,7 +134,7 @@ final class SpoolTarget implements ResultTarget {
         }
 
         @Override
-        public void finish(long splitCount) {
+        public void finish(SplitCoverage coverage) {
             ledger.checkAllDropped();
             complete = true;
             writer.finish();

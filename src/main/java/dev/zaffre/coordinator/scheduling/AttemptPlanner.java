@@ -9,6 +9,7 @@ import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerStates;
+import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
@@ -105,7 +106,7 @@ public final class AttemptPlanner {
         byte[] taskCounts = new byte[workers.shares().length];
         long rowsPerWorker = rowCount / scanners.cardinality();
         scanners.stream().forEach(index -> taskCounts[index] = countTasks(rowsPerWorker, workers.taskLimits()[index]));
-        return new ScanSpec(taskCounts, null, splitCount);
+        return new ScanSpec(taskCounts, null, SplitSet.ofRange(0, splitCount));
     }
 
     private ScanSpec placeSplits(
@@ -126,7 +127,7 @@ public final class AttemptPlanner {
             taskCounts[index] =
                     countTasks(rowCounts[index], Math.min(++splitCounts[index], workers.taskLimits()[index]));
         }
-        return new ScanSpec(taskCounts, ids.toByteArray(), splits.size());
+        return new ScanSpec(taskCounts, ids.toByteArray(), SplitSet.of(ids.stream()));
     }
 
     private byte countTasks(long rowCount, int maxTaskCount) {

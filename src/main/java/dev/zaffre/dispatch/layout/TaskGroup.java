@@ -1,6 +1,7 @@
 package dev.zaffre.dispatch.layout;
 
 import dev.zaffre.exchange.InputOrder;
+import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
@@ -39,9 +40,9 @@ public record TaskGroup(
                 && output instanceof Output.Gather;
     }
 
-    /** A worker's splits of one scan: those to read, and the number that their statistics exclude. */
-    public record AssignedSplits(List<Split> scanned, int prunedCount) {
-        public static final AssignedSplits NONE = new AssignedSplits(List.of(), 0);
+    /** A worker's splits of one scan: those to read, and those that it accounts for, pruned ones included. */
+    public record AssignedSplits(List<Split> scanned, SplitSet covered) {
+        public static final AssignedSplits NONE = new AssignedSplits(List.of(), SplitSet.EMPTY);
     }
 
     /** The streams that each task reads. */

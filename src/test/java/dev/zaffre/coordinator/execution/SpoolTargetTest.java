@@ -13,6 +13,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.RowHasher;
+import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
@@ -73,7 +74,7 @@ class SpoolTargetTest {
     void anOrderedResultResumesWithinAFrameAlthoughTiesMoved() {
         FrameSink sink = resumeAfter(List.of(1L, 2L, 3L));
         writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 1L, 3L, 4L), false);
-        sink.finish(0);
+        sink.finish(SplitCoverage.NONE);
         assertThat(writer.values).containsExactly(1L, 2L, 3L, 4L);
     }
 
@@ -89,15 +90,7 @@ class SpoolTargetTest {
     void aShorterResultFailsTheQuery() {
         FrameSink sink = resumeAfter(List.of(1L, 2L, 3L));
         writeFrame(sink, Batch.NO_SOURCE, List.of(1L, 2L), false);
-        assertThatThrownBy(() -> sink.finish(0)).isInstanceOf(FinalFailure.class);
-        assertThat(writer.finished).isFalse();
-    }
-
-    @Example
-    void aMissingSplitNeverEndsTheResult() {
-        FrameSink sink = new SplitCountCheck(
-                openSink(new SpoolTarget(createPlan(false), writer, new MemoryShortage())), 3, false);
-        assertThatThrownBy(() -> sink.finish(2)).hasMessageContaining("2 splits, expected 3");
+        assertThatThrownBy(() -> sink.finish(SplitCoverage.NONE)).isInstanceOf(FinalFailure.class);
         assertThat(writer.finished).isFalse();
     }
 
@@ -129,7 +122,7 @@ class SpoolTargetTest {
             writeFrame(sink, cursor[0], values, cursor[1] == ROWS_PER_SPLIT && random.nextBoolean());
             cursors.removeIf(candidate -> candidate[1] == ROWS_PER_SPLIT);
         }
-        sink.finish(0);
+        sink.finish(SplitCoverage.NONE);
     }
 
     private FrameSink openSink(SpoolTarget target) {

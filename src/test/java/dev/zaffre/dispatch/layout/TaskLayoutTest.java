@@ -8,6 +8,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
 import dev.zaffre.dispatch.layout.TaskGroup.Destination;
+import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
@@ -151,7 +152,8 @@ class TaskLayoutTest {
         for (int index = 0; index < taskCounts.length; index++) {
             taskCounts[index] = workers.isHealthy(index) ? workers.taskLimits()[index] : 0;
         }
-        return new LayoutSpec(fragments, Map.of(0, new ScanSpec(taskCounts, null, 0)), Map.of(), workers, limits, seed);
+        return new LayoutSpec(
+                fragments, Map.of(0, new ScanSpec(taskCounts, null, SplitSet.EMPTY)), Map.of(), workers, limits, seed);
     }
 
     /** The bounds give key {@code k} the range partition {@code k}. */
