@@ -190,7 +190,7 @@ public final class LocalImport {
     }
 
     private Manifest assignWorkers(Manifest manifest) {
-        return CopySets.assignRoundRobin(manifest, List.copyOf(workers.keySet()), replicaCount);
+        return CopySets.withoutRacks(workers.keySet()).assignRoundRobin(manifest, replicaCount);
     }
 
     /** Returns whether the manifest has the placement of this import, and every copy exists. */

@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.storage.manifest.CopySets;
 import static dev.zaffre.storage.WorkerCalls.getIds;
 
 import com.google.common.collect.Sets;
@@ -51,14 +52,13 @@ final class PlacementWriter {
 
     /** See {@link WorkerAdministration#ADD_WORKER}. A file without a live copy keeps its workers. */
     WorkerShare addWorker(String workerId, CatalogChange change) throws IOException {
-        reassignFiles(change, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), eligibleIds -> {
-            if (!eligibleIds.contains(workerId)) {
+        reassignFiles(change, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), ring -> { if (!ring.containsWorker(workerId)) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_REQUEST,
                         "Worker %s is not connected. Connected workers: %s"
                                 .formatted(workerId, getIds(holdings.listWorkers())));
             }
-            Rebalancer rebalancer = new Rebalancer(eligibleIds);
+            Rebalancer rebalancer = new Rebalancer(ring);
             return entry -> holdings.getHolders(entry.fileId()).isEmpty()
                     ? rebalancer.recordFile(entry.workerIds())
                     : rebalancer.includeWorker(entry.workerIds(), workerId);
@@ -111,14 +111,15 @@ final class PlacementWriter {
         reassignFiles(
                 change,
                 drainedIds -> Sets.union(drainedIds, Set.of(workerId)),
-                eligibleIds -> createEvacuation(workerId, eligibleIds));
+                ring -> createEvacuation(workerId, ring));
     }
 
-    private Placement createEvacuation(String workerId, List<String> eligibleIds) {
+    private Placement createEvacuation(String workerId, CopySets ring) {
+List<String> eligibleIds = ring.getWorkerIds();
         if (eligibleIds.isEmpty()) {
             throw createRefusal(workerId, "no other worker is connected");
         }
-        Rebalancer rebalancer = new Rebalancer(eligibleIds);
+        Rebalancer rebalancer = new Rebalancer(ring);
         return entry -> {
             List<String> assignedIds = entry.workerIds();
             List<String> holders = holdings.getHolders(entry.fileId());
@@ -142,13 +143,13 @@ final class PlacementWriter {
     private void reassignFiles(
             CatalogChange change,
             UnaryOperator<Set<String>> updateDrainedIds,
-            Function<List<String>, Placement> createPlacement)
+            Function<CopySets, Placement> createPlacement)
             throws IOException {
         while (true) {
             TableSet base = change.readLatestTables();
             Set<String> drainedIds = updateDrainedIds.apply(base.getState().drainedWorkerIds());
             Collection<Manifest> manifests = workerCalls.repeatAfterWorkerLoss(
-                    drainedIds, workers -> copyMovedFiles(base, createPlacement.apply(getIds(workers)), workers));
+                    drainedIds, workers -> copyMovedFiles(base, createPlacement.apply(Holdings.createRing(workers)), workers));
             boolean isUnchanged =
                     manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
             if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {

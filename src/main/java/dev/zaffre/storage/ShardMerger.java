@@ -61,8 +61,8 @@ final class ShardMerger {
     }
 
     /** Returns the manifest without its sample. The first worker of each file is one that has imported it. */
-    Manifest mergeShards(int replicaCount) {
-        List<Manifest.Entry> entries = assignWorkers(replicaCount);
+    Manifest mergeShards(CopySets ring, int replicaCount) {
+        List<Manifest.Entry> entries = assignWorkers(ring, replicaCount);
         long rowCount = entries.stream()
                 .flatMap(entry -> entry.splitRowCounts().stream())
                 .mapToLong(Integer::longValue)
@@ -79,14 +79,14 @@ final class ShardMerger {
      * Counts each worker's files from its last one. The last files of all shards, which have the recent dates, then get
      * the same rotation, so that every worker has the same number of copies of them.
      */
-    private List<Manifest.Entry> assignWorkers(int replicaCount) {
+    private List<Manifest.Entry> assignWorkers(CopySets ring, int replicaCount) {
         int[] fileCounts = new int[workerIds.size()];
         List<Manifest.Entry> entries = new ArrayList<>();
         for (Manifest.Entry entry : List.copyOf(entriesByFileId.values()).reversed()) {
             List<Integer> shardIndexes = requireNonNull(shardIndexesByFileId.get(entry.fileId()));
             int sourceIndex = shardIndexes.get(entries.size() % shardIndexes.size());
             entries.add(entry.withWorkerIds(
-                    CopySets.selectWorkers(workerIds, sourceIndex, fileCounts[sourceIndex]++, replicaCount)));
+                    ring.selectWorkers(workerIds.get(sourceIndex), fileCounts[sourceIndex]++, replicaCount)));
         }
         return List.copyOf(entries.reversed());
     }

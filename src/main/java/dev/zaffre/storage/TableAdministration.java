@@ -30,7 +30,7 @@ public final class TableAdministration {
      * Where the files of a new version are.
      *
      * @param onWorkers whether each worker has a part of the table in {@code directory}; otherwise the writer has it all
-     * @param replicaCount 0 for that of the existing tables, and at least 2
+     * @param replicaCount 0 for the default
      */
     public record Source(String directory, boolean onWorkers, int replicaCount) {}
 

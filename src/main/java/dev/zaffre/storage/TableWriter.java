@@ -100,7 +100,7 @@ final class TableWriter {
             return importShards(new DirectoryImport(name, source.directory()), state, workers, replicaCount);
         }
         SourceTable table = SourceTable.open(name, Path.of(source.directory()));
-        Manifest manifest = CopySets.assignRoundRobin(table.createManifest(), getIds(workers), replicaCount);
+        Manifest manifest = Holdings.createRing(workers).assignRoundRobin(table.createManifest(), replicaCount);
         for (SourceFile file : table.getFiles()) {
             directory.writeLink(file.getIndex(), file.path());
         }
@@ -115,7 +115,7 @@ final class TableWriter {
             List<Manifest> shards = workerCalls.callWorkers(importers, StorageMessages.IMPORT_DIRECTORY, _ -> request);
             ShardMerger merger = new ShardMerger(getIds(importers), shards);
             merger.requireEveryShard(expectedIds);
-            return merger.mergeShards(replicaCount);
+            return merger.mergeShards(Holdings.createRing(importers), replicaCount);
         });
         ManifestIndex index = new ManifestIndex(merged);
         return workerCalls.repeatAfterWorkerLoss(state.drainedWorkerIds(), targets -> {
@@ -149,7 +149,7 @@ final class TableWriter {
     private Manifest storeReplicas(
             Manifest manifest, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
         requireWorkers(manifest.replicaCount(), workers.size());
-        Rebalancer rebalancer = new Rebalancer(getIds(workers));
+        Rebalancer rebalancer = new Rebalancer(Holdings.createRing(workers));
         List<Manifest.Entry> entries = new ArrayList<>();
         for (Manifest.Entry entry : manifest.entries()) {
             entries.add(entry.withWorkerIds(rebalancer.replaceWorkers(entry.workerIds())));
@@ -163,7 +163,7 @@ final class TableWriter {
         if (replicaCount <= 0) {
             int usualCount = pins.getCurrent().listManifests().stream()
                     .mapToInt(Manifest::replicaCount)
-                    .reduce(MIN_DEFAULT_REPLICA_COUNT, Math::max);
+                    .reduce(CopySets.getDefaultReplicaCount(workerCount), Math::max);
             replicaCount = Math.min(usualCount, Math.max(MIN_DEFAULT_REPLICA_COUNT, workerCount));
             replicaCount = Math.min(
                     replicaCount, Math.max(workerCount, state.workerIds().size()));

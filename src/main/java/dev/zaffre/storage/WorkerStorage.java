@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.common.NodeSettings;
 import com.google.common.collect.Lists;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
@@ -54,8 +55,7 @@ public final class WorkerStorage implements AutoCloseable {
         nodeDirectory = options.directory();
         StorageDirectory directory = new StorageDirectory(nodeDirectory);
         try {
-            reconciler = new Reconciler(
-                    transport,
+            reconciler = new Reconciler(transport, configuration.get(NodeSettings.RACK),
                     directory,
                     configuration.get(StorageSettings.RECOVERY_TIMEOUT),
                     configuration.get(StorageSettings.REPAIR_RATE));

@@ -130,7 +130,7 @@ final class StorageCluster implements AutoCloseable {
                 .connect(coordinators.get(WRITER).transport().getAddress())
                 .call(
                         StorageMessages.REPORT,
-                        new StorageMessages.Report(transport.getAddress(), 0, 0, 0, Set.of(), Set.of()),
+                        new StorageMessages.Report(transport.getAddress(), "", 0, 0, 0, Set.of(), Set.of()),
                         Duration.ofSeconds(30))
                 .join();
         return transport;

@@ -85,7 +85,7 @@ class TableVersionTest {
         List<Manifest> shards = IntStream.range(0, WORKER_COUNT)
                 .mapToObj(TableVersionTest::createShard)
                 .toList();
-        Manifest manifest = new ShardMerger(WORKER_IDS, shards).mergeShards(2);
+        Manifest manifest = new ShardMerger(WORKER_IDS, shards).mergeShards(CopySets.withoutRacks(WORKER_IDS), 2);
         return manifest.withSample(Manifest.selectSample(manifest.entries()).stream()
                 .map(key -> new SampledSplit(key, createStatistics(getFirstDay(key.fileId()) + key.indexInFile(), 1)))
                 .toList());

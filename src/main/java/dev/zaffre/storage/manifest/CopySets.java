@@ -1,55 +1,146 @@
 package dev.zaffre.storage.manifest;
 
+import com.google.common.collect.Maps;
+import dev.zaffre.columnar.Hashing;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 /**
- * Places replicas on a ring of the workers in the order of their ids. The other copies of a worker's files are on its
- * {@link #NEIGHBOR_COUNT} nearest neighbors, so it exchanges files with a fixed number of peers, and only the loss of
- * workers that are near each other loses a file.
+ * Places replicas on a ring of workers in which the racks alternate. The other copies of a worker's files are on its
+ * {@link #NEIGHBOR_COUNT} nearest neighbors in other racks. So it exchanges files with a fixed number of peers, the loss
+ * of a rack loses no file, and few combinations of workers hold every copy of one. Immutable.
  */
 public final class CopySets {
-    public static final int NEIGHBOR_COUNT = 4;
+    private static final int NEIGHBOR_COUNT = 4;
+    private static final int LARGE_CLUSTER_WORKER_COUNT = 16;
 
-    private CopySets() {}
+    private final Map<String, String> racksByWorkerId;
+    private final boolean hasSeveralRacks;
+    private final List<String> workerIds;
+    private final Map<String, Integer> indexesByWorkerId = new HashMap<>();
+
+    /** A worker whose rack is the empty string shares a rack with no other. */
+    public CopySets(Map<String, String> racksByWorkerId) {
+        this.racksByWorkerId = Map.copyOf(racksByWorkerId);
+        hasSeveralRacks = Set.copyOf(racksByWorkerId.values()).size() > 1;
+        workerIds = interleaveRacks(racksByWorkerId);
+        workerIds.forEach(id -> indexesByWorkerId.put(id, indexesByWorkerId.size()));
+    }
+
+    public static CopySets withoutRacks(Collection<String> workerIds) {
+        return new CopySets(Maps.toMap(workerIds, _ -> ""));
+    }
+
+    /** Returns 3 in a cluster that is large enough for simultaneous failures to be likely, and otherwise 2. */
+    public static int getDefaultReplicaCount(int workerCount) {
+        return workerCount >= LARGE_CLUSTER_WORKER_COUNT ? 3 : 2;
+    }
+
+    /** Returns the workers in the order of the ring. */
+    public List<String> getWorkerIds() {
+        return workerIds;
+    }
+
+    public boolean containsWorker(String workerId) {
+        return indexesByWorkerId.containsKey(workerId);
+    }
 
     /** Assigns consecutive files to consecutive workers, so that any range of a clustered table is spread evenly. */
-    public static Manifest assignRoundRobin(Manifest manifest, List<String> workerIds, int replicaCount) {
+    public Manifest assignRoundRobin(Manifest manifest, int replicaCount) {
         int firstIndex = manifest.schema().name().hashCode() & 0xFFFF;
         List<Manifest.Entry> entries = new ArrayList<>();
         for (Manifest.Entry entry : manifest.entries()) {
             int fileIndex = entries.size();
-            entries.add(entry.withWorkerIds(
-                    selectWorkers(workerIds, firstIndex + fileIndex, fileIndex / workerIds.size(), replicaCount)));
+            String firstId = workerIds.get((firstIndex + fileIndex) % workerIds.size());
+            entries.add(entry.withWorkerIds(selectWorkers(firstId, fileIndex / workerIds.size(), replicaCount)));
         }
         return new Manifest(manifest.schema(), replicaCount, entries, manifest.sample());
     }
 
     /**
-     * Returns the worker at {@code firstIndex} and {@code count - 1} of its neighbors, or all workers if there are fewer.
+     * Returns {@code firstId} and {@code replicaCount - 1} of its neighbors, or all workers if there are fewer.
      * Consecutive values of {@code rotation} select different neighbors.
      */
-    public static List<String> selectWorkers(List<String> workerIds, int firstIndex, int rotation, int count) {
-        List<String> nearestIds = listCopySet(workerIds, firstIndex, count);
-        List<String> selectedIds = new ArrayList<>(List.of(nearestIds.getFirst()));
-        for (int index = 0; index < Math.min(count, nearestIds.size()) - 1; index++) {
-            selectedIds.add(nearestIds.get(1 + (rotation + index) % (nearestIds.size() - 1)));
+    public List<String> selectWorkers(String firstId, long rotation, int replicaCount) {
+        List<String> copySet = listCopySet(firstId, replicaCount);
+        List<String> selectedIds = new ArrayList<>(List.of(firstId));
+        for (int index = 0; index < Math.min(replicaCount, copySet.size()) - 1; index++) {
+            selectedIds.add(copySet.get(1 + Math.floorMod(rotation + index, copySet.size() - 1)));
         }
         return List.copyOf(selectedIds);
     }
 
-    /** Returns the workers that may have a file whose first copy is at {@code firstIndex}. */
-    static List<String> listCopySet(List<String> workerIds, int firstIndex, int replicaCount) {
-        return listNearest(workerIds, firstIndex, Math.max(NEIGHBOR_COUNT + 1, replicaCount));
+    /**
+     * Returns the workers that hold a file in place of its assigned workers among {@code lostIds}. It prefers another rack
+     * than that of a remaining copy, then {@code holderIds}, and uses rendezvous hashing so that coordinators agree.
+     */
+    public List<String> selectSubstitutes(
+            Manifest.Entry entry, int replicaCount, Set<String> lostIds, List<String> holderIds) {
+        List<String> assignedIds = entry.workerIds();
+        Optional<String> source = Stream.concat(assignedIds.stream(), holderIds.stream())
+                .filter(this::containsWorker)
+                .findFirst();
+        if (source.isEmpty()) {
+            return List.of();
+        }
+        long remainingCount = assignedIds.stream().filter(id -> !lostIds.contains(id)).count();
+        return Stream.concat(holderIds.stream(), listCopySet(source.get(), replicaCount).stream())
+                .distinct()
+                .filter(id -> containsWorker(id) && !assignedIds.contains(id))
+                .sorted(Comparator.comparing((String id) -> !id.equals(source.get()) && shareRack(id, source.get()))
+                        .thenComparing(id -> !holderIds.contains(id))
+                        .thenComparingLong(id -> Hashing.combine(entry.fileId(), id.hashCode())))
+                .limit(Math.max(0, replicaCount - remainingCount))
+                .toList();
     }
 
-    /** Returns up to {@code count} distinct workers, at the offsets 0, 1, -1, 2, -2 and so on from {@code index}. */
-    public static List<String> listNearest(List<String> workerIds, int index, int count) {
-        List<String> nearestIds = new ArrayList<>();
-        for (int step = 0; step < Math.min(count, workerIds.size()); step++) {
+    /** Returns whether the racks rule out some combinations of workers for a file. */
+    boolean hasSeveralRacks() {
+        return hasSeveralRacks;
+    }
+
+    /**
+     * Returns {@code firstId} and the workers that may have the other copies of its files. Its own rack has only those that
+     * the other racks lack for {@code replicaCount}.
+     */
+    List<String> listCopySet(String firstId, int replicaCount) {
+        int firstIndex = requireNonNull(indexesByWorkerId.get(firstId));
+        int maxSize = Math.max(NEIGHBOR_COUNT + 1, replicaCount);
+        List<String> copySet = new ArrayList<>(List.of(firstId));
+        List<String> sameRackIds = new ArrayList<>();
+        for (int step = 1; step < workerIds.size() && copySet.size() < maxSize; step++) {
             int offset = step % 2 == 1 ? (step + 1) / 2 : -step / 2;
-            nearestIds.add(workerIds.get(Math.floorMod(index + offset, workerIds.size())));
+            String workerId = workerIds.get(Math.floorMod(firstIndex + offset, workerIds.size()));
+            (shareRack(firstId, workerId) ? sameRackIds : copySet).add(workerId);
         }
-        return nearestIds;
+        copySet.addAll(sameRackIds.subList(0, Math.clamp((long) replicaCount - copySet.size(), 0, sameRackIds.size())));
+        return copySet;
+    }
+
+    private boolean shareRack(String workerId, String otherId) {
+        String rack = requireNonNull(racksByWorkerId.get(workerId));
+        return hasSeveralRacks && !rack.isEmpty() && rack.equals(racksByWorkerId.get(otherId));
+    }
+
+    /** Spaces the workers of each rack evenly around the ring, in the order of their ids. */
+    private static List<String> interleaveRacks(Map<String, String> racksByWorkerId) {
+        Map<String, List<String>> workerIdsByRack = new TreeMap<>();
+        new TreeMap<>(racksByWorkerId)
+                .forEach((id, rack) -> workerIdsByRack.computeIfAbsent(rack, _ -> new ArrayList<>()).add(id));
+        List<Map.Entry<String, Double>> positions = new ArrayList<>();
+        for (List<String> rackIds : workerIdsByRack.values()) {
+            for (int index = 0; index < rackIds.size(); index++) {
+                positions.add(Map.entry(rackIds.get(index), (index + 0.5) / rackIds.size()));
+            }
+        }
+        return positions.stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey).toList();
     }
 }

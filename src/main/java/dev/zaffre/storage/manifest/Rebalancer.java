@@ -20,27 +20,23 @@ public final class Rebalancer {
 
     private final Map<Assignment, Integer> fileCounts = new HashMap<>();
     private final Map<String, Integer> copyCounts = new HashMap<>();
-    private final List<String> workerIds;
-    private final Map<String, Integer> indexesByWorkerId = new HashMap<>();
+    private final CopySets ring;
 
-    /** {@code workerIds} is the ring of the workers that may be given files. */
-    public Rebalancer(List<String> workerIds) {
-        this.workerIds = workerIds;
-        workerIds.forEach(id -> indexesByWorkerId.put(id, indexesByWorkerId.size()));
-    }
+/** {@code ring} has the workers that may be given files. */
+public Rebalancer(CopySets ring) { this.ring = ring; }
 
     /**
      * Returns the workers of the next file, with {@code workerId} instead of the first that has more files so far. A file
      * with a worker outside the ring keeps its workers.
      */
     public List<String> includeWorker(List<String> assignedIds, String workerId) {
-        if (!indexesByWorkerId.keySet().containsAll(assignedIds)) {
+        if (!assignedIds.stream().allMatch(ring::containsWorker)) {
             return recordFile(assignedIds);
         }
         List<String> nextIds = new ArrayList<>(assignedIds);
         for (int index = 0; index < nextIds.size(); index++) {
             int replicaIndex = index;
-            List<String> copySet = listCopySet(nextIds.getFirst(), nextIds.size());
+            List<String> copySet = ring.listCopySet(nextIds.getFirst(), nextIds.size());
             String currentId = nextIds.get(index);
             Stream<String> candidates = copySet.contains(currentId)
                     ? Stream.of(currentId, workerId)
@@ -61,15 +57,16 @@ public final class Rebalancer {
      * so far. The ring must have at least as many workers as the file has replicas.
      */
     public List<String> replaceWorkers(List<String> assignedIds) {
-        if (indexesByWorkerId.keySet().containsAll(assignedIds)) {
+        if (assignedIds.stream().allMatch(ring::containsWorker)) {
             return recordFile(assignedIds);
         }
-        String firstId = indexesByWorkerId.containsKey(assignedIds.getFirst())
+        List<String> workerIds = ring.getWorkerIds();
+String firstId = ring.containsWorker(assignedIds.getFirst())
                 ? assignedIds.getFirst()
                 : Collections.min(workerIds, Comparator.comparingInt(id -> getFileCount(0, id)));
-        List<String> copySet = listCopySet(firstId, assignedIds.size());
+        List<String> copySet = ring.listCopySet(firstId, assignedIds.size());
         // If the ring is one copy set, any holder can be first, which saves a copy.
-        int fixedCount = copySet.size() == workerIds.size() ? 0 : 1;
+        int fixedCount = copySet.size() == workerIds.size() && !ring.hasSeveralRacks() ? 0 : 1;
         List<String> nextIds = new ArrayList<>(copySet);
         nextIds.subList(fixedCount, nextIds.size())
                 .sort(Comparator.comparing((String id) -> !assignedIds.contains(id))
@@ -91,9 +88,7 @@ public final class Rebalancer {
         return assignedIds;
     }
 
-    private List<String> listCopySet(String firstId, int replicaCount) {
-        return CopySets.listCopySet(workerIds, requireNonNull(indexesByWorkerId.get(firstId)), replicaCount);
-    }
+    
 
     private int getFileCount(int replicaIndex, String workerId) {
         return fileCounts.getOrDefault(new Assignment(replicaIndex, workerId), 0);

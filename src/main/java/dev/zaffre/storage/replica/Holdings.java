@@ -1,5 +1,7 @@
 package dev.zaffre.storage.replica;
 
+import dev.zaffre.storage.manifest.CopySets;
+import java.util.stream.Collectors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.replica.StorageMessages.Report;
@@ -20,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** What the connected workers have reported to one coordinator. Thread-safe. */
 public final class Holdings {
     /** A worker, with its last report. */
-    public record Worker(String id, Connection connection, Report report) {}
+    public record Worker(String id, Connection connection, Report report) {
+public String rack() { return report.rack(); }
+}
 
     private final long startNanos = System.nanoTime();
     /** Written under the lock. Each list is immutable and sorted. */
@@ -46,7 +50,10 @@ public final class Holdings {
         this.isReferenced = isReferenced;
     }
 
-    /** Returns a number that increases after each change of the holders of a referenced file. */
+    /** Returns the ring on which files are assigned to {@code workers}. */
+public static CopySets createRing(List<Worker> workers) { return new CopySets(workers.stream().collect(Collectors.toMap(Worker::id, Worker::rack))); }
+
+/** Returns a number that increases after each change of the holders of a referenced file. */
     public long getChangeCount() {
         return changeCount.get();
     }

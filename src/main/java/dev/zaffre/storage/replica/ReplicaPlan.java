@@ -20,13 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which workers should hold each file of the tables in use: those that the manifest assigns, and a substitute for each
- * of them that is lost. Substitutes are chosen by rendezvous hashing among the neighbors of the file's first worker, so
- * coordinators agree without a message. Building a plan visits only the files that need a substitute.
+ * of them that is lost. Building a plan visits only the files that need a substitute.
  */
 public final class ReplicaPlan {
     private final List<ManifestIndex> manifests;
     private final Holdings holdings;
-    private final List<String> eligibleIds;
+    private final CopySets ring;
     private final Map<String, Set<Long>> substitutedFileIdsByWorkerId = new HashMap<>();
 
     /** If several of {@code manifests} list a file, the first one places it. */
@@ -34,10 +33,7 @@ public final class ReplicaPlan {
             List<ManifestIndex> manifests, Set<String> drainedWorkerIds, Holdings holdings, Duration restoreDelay) {
         this.manifests = manifests;
         this.holdings = holdings;
-        eligibleIds = holdings.listWorkers().stream()
-                .map(Worker::id)
-                .filter(id -> !drainedWorkerIds.contains(id))
-                .toList();
+        ring = Holdings.createRing(holdings.listWorkers().stream().filter(worker -> !drainedWorkerIds.contains(worker.id())).toList());
         for (ManifestIndex manifest : manifests) {
             Set<String> lostIds = manifest.getWorkerIds().stream()
                     .filter(workerId -> holdings.isLost(workerId, restoreDelay))
@@ -91,24 +87,10 @@ public final class ReplicaPlan {
         return entry.equals(findEntry(entry.fileId()));
     }
 
-    /** Prefers workers that already hold the file. */
+    
     private void addSubstitutes(Manifest.Entry entry, int replicaCount, Set<String> lostIds) {
         long fileId = entry.fileId();
-        List<String> assignedIds = entry.workerIds();
-        long remainingCount =
-                assignedIds.stream().filter(id -> !lostIds.contains(id)).count();
-        List<String> holders = holdings.getHolders(fileId);
-        int index = Collections.binarySearch(eligibleIds, assignedIds.getFirst());
-        List<String> neighborIds = CopySets.listNearest(
-                eligibleIds, index < 0 ? ~index : index, CopySets.NEIGHBOR_COUNT + replicaCount - 1);
-        Stream.concat(
-                        holders.stream().filter(id -> Collections.binarySearch(eligibleIds, id) >= 0),
-                        neighborIds.stream())
-                .distinct()
-                .filter(workerId -> !assignedIds.contains(workerId))
-                .sorted(Comparator.comparing((String workerId) -> !holders.contains(workerId))
-                        .thenComparingLong(workerId -> Hashing.combine(fileId, workerId.hashCode())))
-                .limit(Math.max(0, replicaCount - remainingCount))
+        ring.selectSubstitutes(entry, replicaCount, lostIds, holdings.getHolders(fileId))
                 .forEach(workerId -> substitutedFileIdsByWorkerId
                         .computeIfAbsent(workerId, _ -> new LinkedHashSet<>())
                         .add(fileId));

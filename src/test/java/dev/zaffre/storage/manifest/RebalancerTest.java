@@ -30,14 +30,14 @@ class RebalancerTest {
     void theFilesOfADrainedWorkerSpreadOverTheOthers(int workerCount, int replicaCount) {
         List<List<String>> previous = placeFiles(workerCount, replicaCount);
         List<String> remainingIds = listWorkerIds(workerCount).subList(1, workerCount);
-        Rebalancer rebalancer = new Rebalancer(remainingIds);
+        Rebalancer rebalancer = new Rebalancer(CopySets.withoutRacks(remainingIds));
 
         List<List<String>> files = previous.stream()
                 .map(workerIds -> rebalancer.replaceWorkers(workerIds))
                 .toList();
 
         assertBalanced(files, remainingIds, replicaCount);
-        assertFewCopies(countNewCopies(previous, files), countFiles(previous, "worker-0"), workerCount - 1);
+        assertFewCopies(countNewCopies(previous, files), countFiles(previous, "worker-00"), workerCount - 1);
     }
 
     /** In a ring of several copy sets, the other copies of a file follow its first. */
@@ -51,7 +51,7 @@ class RebalancerTest {
                 .allSatisfy(ids -> assertThat(ids)
                         .hasSize(replicaCount)
                         .doesNotHaveDuplicates()
-                        .isSubsetOf(CopySets.listNearest(workerIds, workerIds.indexOf(ids.getFirst()), 5)));
+                        .isSubsetOf(CopySets.withoutRacks(workerIds).listCopySet(ids.getFirst(), replicaCount)));
         int filesPerWorker = 5;
         List<List<String>> range = files.subList(FILE_COUNT - filesPerWorker * workerIds.size(), FILE_COUNT);
         for (String workerId : workerIds) {
@@ -66,7 +66,7 @@ class RebalancerTest {
     }
 
     private static List<List<String>> includeLastWorker(List<List<String>> files, List<String> workerIds) {
-        Rebalancer rebalancer = new Rebalancer(workerIds);
+        Rebalancer rebalancer = new Rebalancer(CopySets.withoutRacks(workerIds));
         return files.stream()
                 .map(ids -> rebalancer.includeWorker(ids, workerIds.getLast()))
                 .toList();
@@ -85,13 +85,12 @@ class RebalancerTest {
     }
 
     private static List<List<String>> placeFiles(int workerCount, int replicaCount) {
-        return IntStream.range(0, FILE_COUNT)
-                .mapToObj(index ->
-                        CopySets.selectWorkers(listWorkerIds(workerCount), index, index / workerCount, replicaCount))
+        CopySets ring = CopySets.withoutRacks(listWorkerIds(workerCount));
+return IntStream.range(0, FILE_COUNT).mapToObj(index -> ring.selectWorkers(ring.getWorkerIds().get(index % workerCount), index / workerCount, replicaCount))
                 .toList();
     }
 
     private static List<String> listWorkerIds(int count) {
-        return IntStream.range(0, count).mapToObj(index -> "worker-" + index).toList();
+        return IntStream.range(0, count).mapToObj("worker-%02d"::formatted).toList();
     }
 }
