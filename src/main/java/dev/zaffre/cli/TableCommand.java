@@ -43,7 +43,8 @@ final class TableCommand {
         @Option(
                 names = "--replicas",
                 paramLabel = "N",
-                description = "Workers that hold each file. Default: as for the other tables," + " and at least 2, or 3 from 16 workers on.")
+                description = "Workers that hold each file. Default: as for the other tables,"
+                        + " and at least 2, or 3 from 16 workers on.")
         @Nullable
         Integer replicaCount;
 

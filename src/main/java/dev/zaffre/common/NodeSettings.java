@@ -34,9 +34,12 @@ public final class NodeSettings {
             "How long after SIGTERM a coordinator lets its queries be read, and a worker lets its tasks finish.",
             "25s");
 
-    public static final Setting<String> RACK = Setting.ofString("node.rack", "The name of the rack, zone or other failure domain of this node. The copies of a file span racks.", "");
+    public static final Setting<String> RACK = Setting.ofString(
+            "node.rack",
+            "The name of the rack, zone or other failure domain of this node. The copies of a file span racks.",
+            "");
 
-public static final List<Setting<?>> ALL = List.of(CPU_COUNT, MEMORY, RACK, WARM_UP, SHUTDOWN_TIMEOUT);
+    public static final List<Setting<?>> ALL = List.of(CPU_COUNT, MEMORY, RACK, WARM_UP, SHUTDOWN_TIMEOUT);
 
     private NodeSettings() {}
 

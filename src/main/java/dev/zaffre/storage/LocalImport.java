@@ -106,7 +106,8 @@ public final class LocalImport {
     private static Map<String, Path> listSources(Path dataDirectory, CatalogState previous) {
         Map<String, Path> sources = new HashMap<>();
         try (Stream<Path> paths = Files.list(dataDirectory)) {
-            for (Path path : paths.filter(path -> !SourceTable.isHidden(path)).toList()) {
+            for (Path path :
+                    paths.filter(path -> !SourceDirectory.isHidden(path)).toList()) {
                 if (Files.isDirectory(path)) {
                     sources.put(path.getFileName().toString(), path);
                 } else if (MoreFiles.getFileExtension(path).equalsIgnoreCase("parquet")) {
@@ -168,7 +169,7 @@ public final class LocalImport {
 
     private static String computeFingerprint(Path directory) {
         StringBuilder description = new StringBuilder();
-        for (Path path : SourceTable.listFiles(directory)) {
+        for (Path path : SourceDirectory.listFiles(directory)) {
             File file = path.toFile();
             description.append(List.of(file.getAbsolutePath(), file.length(), file.lastModified()));
         }

@@ -1,6 +1,5 @@
 package dev.zaffre.storage;
 
-import dev.zaffre.storage.manifest.CopySets;
 import static dev.zaffre.storage.WorkerCalls.getIds;
 
 import com.google.common.collect.Sets;
@@ -9,6 +8,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.WorkerAdministration.DrainStatus;
 import dev.zaffre.storage.WorkerAdministration.WorkerShare;
 import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Rebalancer;
 import dev.zaffre.storage.replica.Holdings;
@@ -52,7 +52,8 @@ final class PlacementWriter {
 
     /** See {@link WorkerAdministration#ADD_WORKER}. A file without a live copy keeps its workers. */
     WorkerShare addWorker(String workerId, CatalogChange change) throws IOException {
-        reassignFiles(change, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), ring -> { if (!ring.containsWorker(workerId)) {
+        reassignFiles(change, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), ring -> {
+            if (!ring.containsWorker(workerId)) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_REQUEST,
                         "Worker %s is not connected. Connected workers: %s"
@@ -115,7 +116,7 @@ final class PlacementWriter {
     }
 
     private Placement createEvacuation(String workerId, CopySets ring) {
-List<String> eligibleIds = ring.getWorkerIds();
+        List<String> eligibleIds = ring.getWorkerIds();
         if (eligibleIds.isEmpty()) {
             throw createRefusal(workerId, "no other worker is connected");
         }
@@ -149,7 +150,8 @@ List<String> eligibleIds = ring.getWorkerIds();
             TableSet base = change.readLatestTables();
             Set<String> drainedIds = updateDrainedIds.apply(base.getState().drainedWorkerIds());
             Collection<Manifest> manifests = workerCalls.repeatAfterWorkerLoss(
-                    drainedIds, workers -> copyMovedFiles(base, createPlacement.apply(Holdings.createRing(workers)), workers));
+                    drainedIds,
+                    workers -> copyMovedFiles(base, createPlacement.apply(Holdings.createRing(workers)), workers));
             boolean isUnchanged =
                     manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
             if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {

@@ -15,9 +15,6 @@ import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Partitions;
 import dev.zaffre.storage.parquet.ParquetLayout;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,8 +26,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of Parquet files that form one table, read outside any query. Thread-safe. */
@@ -69,7 +64,7 @@ public final class SourceTable {
 
     /** {@code source} is a directory or one file. */
     public static SourceTable open(String name, Path source) {
-        List<Path> paths = listFiles(source);
+        List<Path> paths = SourceDirectory.listFiles(source);
         Path directory = Files.isDirectory(source) ? source : source.resolveSibling("");
         if (paths.isEmpty()) {
             throw new ZaffreException(ErrorCode.DATA_CORRUPT, "Directory " + directory + " has no Parquet files");
@@ -79,29 +74,6 @@ public final class SourceTable {
                         withMemory(memory -> SourceFile.open(path, name + "/" + directory.relativize(path), memory)))
                 .toList();
         return new SourceTable(name, files);
-    }
-
-    /** Returns the data files below {@code directory} in table order, or that path if it is a file. */
-    static List<Path> listFiles(Path directory) {
-        if (!Files.isDirectory(directory) && !Files.isRegularFile(directory)) {
-            throw new ZaffreException(ErrorCode.INVALID_REQUEST, directory + " is not a directory or a file");
-        }
-        try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-            return paths.filter(path -> !Files.isDirectory(path))
-                    .filter(path -> StreamSupport.stream(
-                                    directory.relativize(path).spliterator(), false)
-                            .noneMatch(SourceTable::isHidden))
-                    .sorted()
-                    .toList();
-        } catch (IOException | UncheckedIOException e) {
-            throw new ZaffreException(ErrorCode.DATA_CORRUPT, "Cannot list " + directory + ": " + e, e);
-        }
-    }
-
-    /** Returns whether the last component of {@code path} is hidden or a writer's marker, such as _SUCCESS. */
-    static boolean isHidden(Path path) {
-        String fileName = String.valueOf(path.getFileName());
-        return fileName.startsWith(".") || (fileName.startsWith("_") && !fileName.contains("="));
     }
 
     /** Returns the columns of a supported type. */

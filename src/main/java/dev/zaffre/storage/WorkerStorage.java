@@ -1,11 +1,11 @@
 package dev.zaffre.storage;
 
-import dev.zaffre.common.NodeSettings;
 import com.google.common.collect.Lists;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.memory.MemoryPool;
@@ -55,7 +55,9 @@ public final class WorkerStorage implements AutoCloseable {
         nodeDirectory = options.directory();
         StorageDirectory directory = new StorageDirectory(nodeDirectory);
         try {
-            reconciler = new Reconciler(transport, configuration.get(NodeSettings.RACK),
+            reconciler = new Reconciler(
+                    transport,
+                    configuration.get(NodeSettings.RACK),
                     directory,
                     configuration.get(StorageSettings.RECOVERY_TIMEOUT),
                     configuration.get(StorageSettings.REPAIR_RATE));

@@ -165,6 +165,32 @@ class SourceTableTest {
         assertThat(readRows(SourceTable.open(directory))).containsExactly(List.of(7L, 1L, "00501"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"01, 1, VARCHAR", "-0, 0, VARCHAR", "01, 2, BIGINT", "false, true, BOOLEAN", "True, true, VARCHAR"})
+    void partitionValuesStayDistinct(String first, String second, String expectedType) {
+        DuckDb.writeParquet(directory.resolve("p=" + first + "/a.parquet"), "SELECT 7 AS x");
+        DuckDb.writeParquet(directory.resolve("p=" + second + "/a.parquet"), "SELECT 7 AS x");
+
+        SourceTable table = SourceTable.open(directory);
+
+        assertThat(table.getColumns().getLast().type()).hasToString(expectedType);
+        assertThat(readRows(table)).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_delta_log/0.json, Delta Lake", "metadata/v1.metadata.json, Iceberg", ".hoodie/hoodie.properties, Hudi"
+    })
+    void aTableFormatIsRefusedByNameFromAboveAndBelowItsRoot(String marker, String formatName) throws IOException {
+        Path root = directory.resolve("lake");
+        DuckDb.writeParquet(root.resolve("data/a.parquet"), "SELECT 7 AS x");
+        Files.createDirectories(root.resolve(marker).getParent());
+        Files.writeString(root.resolve(marker), "{}");
+
+        for (Path source : List.of(directory, root, root.resolve("data"))) {
+            assertThatThrownBy(() -> SourceTable.open(source)).hasMessageContainingAll("lake is", formatName);
+        }
+    }
+
     @Test
     void conflictingSchemasNameBothFiles() {
         DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS x");

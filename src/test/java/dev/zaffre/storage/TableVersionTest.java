@@ -12,6 +12,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Manifest.SampledSplit;
 import dev.zaffre.storage.parquet.ChunkStatistics;

@@ -1,5 +1,7 @@
 package dev.zaffre.storage.manifest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Hashing;
 import java.util.ArrayList;
@@ -12,7 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Places replicas on a ring of workers in which the racks alternate. The other copies of a worker's files are on its
  * {@link #NEIGHBOR_COUNT} nearest neighbors in other racks. So it exchanges files with a fixed number of peers, the loss
@@ -91,7 +93,8 @@ public final class CopySets {
         if (source.isEmpty()) {
             return List.of();
         }
-        long remainingCount = assignedIds.stream().filter(id -> !lostIds.contains(id)).count();
+        long remainingCount =
+                assignedIds.stream().filter(id -> !lostIds.contains(id)).count();
         return Stream.concat(holderIds.stream(), listCopySet(source.get(), replicaCount).stream())
                 .distinct()
                 .filter(id -> containsWorker(id) && !assignedIds.contains(id))
@@ -134,13 +137,18 @@ public final class CopySets {
     private static List<String> interleaveRacks(Map<String, String> racksByWorkerId) {
         Map<String, List<String>> workerIdsByRack = new TreeMap<>();
         new TreeMap<>(racksByWorkerId)
-                .forEach((id, rack) -> workerIdsByRack.computeIfAbsent(rack, _ -> new ArrayList<>()).add(id));
+                .forEach((id, rack) -> workerIdsByRack
+                        .computeIfAbsent(rack, _ -> new ArrayList<>())
+                        .add(id));
         List<Map.Entry<String, Double>> positions = new ArrayList<>();
         for (List<String> rackIds : workerIdsByRack.values()) {
             for (int index = 0; index < rackIds.size(); index++) {
                 positions.add(Map.entry(rackIds.get(index), (index + 0.5) / rackIds.size()));
             }
         }
-        return positions.stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey).toList();
+        return positions.stream()
+                .sorted(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 }

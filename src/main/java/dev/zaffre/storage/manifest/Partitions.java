@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -43,17 +44,21 @@ public final class Partitions {
         return values;
     }
 
-    /** Returns BIGINT or DATE if every value is one, and otherwise VARCHAR. */
+    /** Returns BIGINT, BOOLEAN or DATE if every value is one, in one spelling, and otherwise VARCHAR. */
     public static Type inferType(String columnName, List<String> fileNames) {
         List<String> values = fileNames.stream()
                 .map(fileName -> parseValues(fileName).get(columnName))
                 .filter(Objects::nonNull)
+                .distinct()
                 .toList();
         if (values.isEmpty()) {
             return Type.VARCHAR;
         }
         if (values.stream().allMatch(INTEGER.asMatchPredicate())) {
-            return Type.BIGINT;
+            return values.stream().map(Long::valueOf).distinct().count() == values.size() ? Type.BIGINT : Type.VARCHAR;
+        }
+        if (Set.of("false", "true").containsAll(values)) {
+            return Type.BOOLEAN;
         }
         return values.stream().allMatch(Partitions::isDate) ? Type.DATE : Type.VARCHAR;
     }

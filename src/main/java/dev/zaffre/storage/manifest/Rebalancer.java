@@ -1,7 +1,5 @@
 package dev.zaffre.storage.manifest;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,8 +20,10 @@ public final class Rebalancer {
     private final Map<String, Integer> copyCounts = new HashMap<>();
     private final CopySets ring;
 
-/** {@code ring} has the workers that may be given files. */
-public Rebalancer(CopySets ring) { this.ring = ring; }
+    /** {@code ring} has the workers that may be given files. */
+    public Rebalancer(CopySets ring) {
+        this.ring = ring;
+    }
 
     /**
      * Returns the workers of the next file, with {@code workerId} instead of the first that has more files so far. A file
@@ -61,7 +61,7 @@ public Rebalancer(CopySets ring) { this.ring = ring; }
             return recordFile(assignedIds);
         }
         List<String> workerIds = ring.getWorkerIds();
-String firstId = ring.containsWorker(assignedIds.getFirst())
+        String firstId = ring.containsWorker(assignedIds.getFirst())
                 ? assignedIds.getFirst()
                 : Collections.min(workerIds, Comparator.comparingInt(id -> getFileCount(0, id)));
         List<String> copySet = ring.listCopySet(firstId, assignedIds.size());
@@ -87,8 +87,6 @@ String firstId = ring.containsWorker(assignedIds.getFirst())
         }
         return assignedIds;
     }
-
-    
 
     private int getFileCount(int replicaIndex, String workerId) {
         return fileCounts.getOrDefault(new Assignment(replicaIndex, workerId), 0);

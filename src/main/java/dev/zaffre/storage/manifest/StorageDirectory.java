@@ -2,6 +2,7 @@ package dev.zaffre.storage.manifest;
 
 import dev.zaffre.common.FileChannels;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The table files on one node's disk: the catalog, manifest blobs, and a copy and an index of each data file. A write is
  * atomic, and durable on return. A damaged metadata file reads as absent, because other nodes have it too.
+ * A {@link IoErrors#isTransient transient} error does not: it is thrown as an UncheckedIOException.
  */
 public final class StorageDirectory {
     public static final String CATALOG_NAME = "catalog";
@@ -196,6 +198,9 @@ public final class StorageDirectory {
         } catch (NoSuchFileException e) {
             return null;
         } catch (IOException e) {
+            if (IoErrors.isTransient(e)) {
+                throw new UncheckedIOException(IoErrors.describeError(e), e);
+            }
             LOGGER.warn("Ignoring {}: {}", resolve(name), e.toString());
             return null;
         }

@@ -5,11 +5,13 @@ import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.manifest.IoErrors;
 import dev.zaffre.storage.manifest.MetadataCodec;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Payloads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
@@ -80,24 +82,29 @@ public final class FileStore {
                 if (Thread.currentThread().isInterrupted()) {
                     return;
                 }
-                withdrawFile(file, e);
+                if (IoErrors.isTransient(e)) {
+                    LOGGER.warn(
+                            "Cannot verify the copy of {}: {}", file.getFile().name(), e.toString());
+                } else {
+                    withdrawFile(file, e);
+                }
             }
         }
     }
 
     /** Holds the copy on disk if it is intact, as after a transient read error. Returns whether it is. */
     boolean restoreFromDisk(long fileId) {
-        FileIndex index = directory.readIndex(fileId);
-        if (index == null) {
-            return false;
-        }
         try {
+            FileIndex index = directory.readIndex(fileId);
+            if (index == null) {
+                return false;
+            }
             createFile(index).verify();
-        } catch (IOException e) {
+            addFile(index);
+            return true;
+        } catch (IOException | UncheckedIOException e) {
             return false;
         }
-        addFile(index);
-        return true;
     }
 
     /** Copies a file from another node, at no more than {@code bytesPerSecond}. Blocks. */

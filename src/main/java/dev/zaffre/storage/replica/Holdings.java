@@ -1,9 +1,8 @@
 package dev.zaffre.storage.replica;
 
-import dev.zaffre.storage.manifest.CopySets;
-import java.util.stream.Collectors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.replica.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
 import java.time.Duration;
@@ -17,14 +16,17 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the connected workers have reported to one coordinator. Thread-safe. */
 public final class Holdings {
     /** A worker, with its last report. */
     public record Worker(String id, Connection connection, Report report) {
-public String rack() { return report.rack(); }
-}
+        public String rack() {
+            return report.rack();
+        }
+    }
 
     private final long startNanos = System.nanoTime();
     /** Written under the lock. Each list is immutable and sorted. */
@@ -51,9 +53,11 @@ public String rack() { return report.rack(); }
     }
 
     /** Returns the ring on which files are assigned to {@code workers}. */
-public static CopySets createRing(List<Worker> workers) { return new CopySets(workers.stream().collect(Collectors.toMap(Worker::id, Worker::rack))); }
+    public static CopySets createRing(List<Worker> workers) {
+        return new CopySets(workers.stream().collect(Collectors.toMap(Worker::id, Worker::rack)));
+    }
 
-/** Returns a number that increases after each change of the holders of a referenced file. */
+    /** Returns a number that increases after each change of the holders of a referenced file. */
     public long getChangeCount() {
         return changeCount.get();
     }

@@ -6,6 +6,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.manifest.IoErrors;
 import dev.zaffre.storage.parquet.ChunkDecoder;
 import dev.zaffre.storage.parquet.ChunkLocation;
 import dev.zaffre.storage.parquet.ChunkLocation.ByteRange;
@@ -56,6 +57,9 @@ public final class LocalFile {
             MemorySegment bytes = readRange(channel, both, memory);
             return new ChunkDecoder.Pages(bytes.asSlice(0, dictionary.length()), bytes.asSlice(dictionary.length()));
         } catch (IOException e) {
+            if (IoErrors.isTransient(e)) {
+                throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, IoErrors.describeError(e), e);
+            }
             failureListener.accept(this, e);
             throw e instanceof NoSuchFileException
                     ? new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "the copy " + path + " is missing", e)

@@ -45,7 +45,7 @@ public final class Reconciler {
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(500);
 
     private final Transport transport;
-private final String rack;
+    private final String rack;
     private final CatalogStore catalog;
     private final FileStore files;
     private final Reporter reporter = new Reporter(this::createReport);
@@ -64,10 +64,11 @@ private final String rack;
      * {@code recoveryTimeout} is how long the catch-up waits for a source of a missing file. After the catch-up the worker
      * serves queries, so it copies missing files at no more than {@code repairRate} bytes a second.
      */
-    public Reconciler(Transport transport, String rack, StorageDirectory directory, Duration recoveryTimeout, long repairRate)
+    public Reconciler(
+            Transport transport, String rack, StorageDirectory directory, Duration recoveryTimeout, long repairRate)
             throws IOException {
         this.transport = transport;
-this.rack = rack;
+        this.rack = rack;
         this.recoveryTimeout = recoveryTimeout;
         this.repairRate = repairRate;
         directory.deleteTemporaryFiles();
@@ -157,7 +158,8 @@ this.rack = rack;
     private Report createReport() {
         CatalogState state = catalog.getState();
         return new Report(
-                transport.getAddress(), rack,
+                transport.getAddress(),
+                rack,
                 state.clusterId(),
                 state.generation(),
                 catalog.getReservedGeneration(),

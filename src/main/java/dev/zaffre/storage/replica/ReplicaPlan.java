@@ -1,14 +1,10 @@
 package dev.zaffre.storage.replica;
 
-import dev.zaffre.columnar.Hashing;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
-import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages.FileCopy;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +29,9 @@ public final class ReplicaPlan {
             List<ManifestIndex> manifests, Set<String> drainedWorkerIds, Holdings holdings, Duration restoreDelay) {
         this.manifests = manifests;
         this.holdings = holdings;
-        ring = Holdings.createRing(holdings.listWorkers().stream().filter(worker -> !drainedWorkerIds.contains(worker.id())).toList());
+        ring = Holdings.createRing(holdings.listWorkers().stream()
+                .filter(worker -> !drainedWorkerIds.contains(worker.id()))
+                .toList());
         for (ManifestIndex manifest : manifests) {
             Set<String> lostIds = manifest.getWorkerIds().stream()
                     .filter(workerId -> holdings.isLost(workerId, restoreDelay))
@@ -87,7 +85,6 @@ public final class ReplicaPlan {
         return entry.equals(findEntry(entry.fileId()));
     }
 
-    
     private void addSubstitutes(Manifest.Entry entry, int replicaCount, Set<String> lostIds) {
         long fileId = entry.fileId();
         ring.selectSubstitutes(entry, replicaCount, lostIds, holdings.getHolders(fileId))

@@ -47,7 +47,8 @@ public final class StorageMessages {
      * @param damagedFileIds files that occupy its disk but that it does not serve
      */
     public record Report(
-            NodeAddress address, String rack,
+            NodeAddress address,
+            String rack,
             long clusterId,
             long generation,
             long reservedGeneration,

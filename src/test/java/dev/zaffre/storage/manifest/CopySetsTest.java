@@ -1,7 +1,10 @@
 package dev.zaffre.storage.manifest;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,30 +12,35 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.google.common.math.LongMath;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopySetsTest {
     /** The union bound over the combinations of workers that hold every copy of some file. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 25})
     void losingTenOfAThousandWorkersRarelyLosesAFile(int rackCount) {
-        CopySets ring = new CopySets(assignRacks(IntStream.range(0, 1_000).mapToObj(index -> index * rackCount / 1_000).toList()));
+        CopySets ring = new CopySets(assignRacks(IntStream.range(0, 1_000)
+                .mapToObj(index -> index * rackCount / 1_000)
+                .toList()));
         int replicaCount = CopySets.getDefaultReplicaCount(1_000);
         List<List<String>> files = placeFiles(ring, 20_000, replicaCount);
 
         long combinationCount = files.stream().map(Set::copyOf).distinct().count();
-        double probability = combinationCount * (double) LongMath.binomial(10, replicaCount) / (double) LongMath.binomial(1_000, replicaCount);
+        double probability = combinationCount
+                * (double) LongMath.binomial(10, replicaCount)
+                / (double) LongMath.binomial(1_000, replicaCount);
 
         assertThat(probability).isLessThan(0.003);
-        assertThat(files.stream().flatMap(List::stream).collect(Collectors.groupingBy(id -> id, Collectors.counting())).values())
+        assertThat(files.stream()
+                        .flatMap(List::stream)
+                        .collect(Collectors.groupingBy(id -> id, Collectors.counting()))
+                        .values())
                 .hasSize(1_000)
                 .allMatch(copyCount -> copyCount >= 40 && copyCount <= 80);
     }
@@ -42,7 +50,10 @@ class CopySetsTest {
     void theFilesOfAWorkerHaveReplicasOnSeveralPeers(int replicaCount, int peerCount) {
         CopySets ring = new CopySets(assignRacks(Collections.nCopies(100, 0)));
 
-        assertThat(placeFiles(ring, 400, replicaCount).stream().filter(ids -> ids.contains("worker-7")).flatMap(List::stream).distinct())
+        assertThat(placeFiles(ring, 400, replicaCount).stream()
+                        .filter(ids -> ids.contains("worker-7"))
+                        .flatMap(List::stream)
+                        .distinct())
                 .hasSize(1 + peerCount);
     }
 
@@ -81,14 +92,16 @@ class CopySetsTest {
     }
 
     private static Map<String, String> assignRacks(List<Integer> rackNumbers) {
-        return IntStream.range(0, rackNumbers.size()).boxed()
+        return IntStream.range(0, rackNumbers.size())
+                .boxed()
                 .collect(Collectors.toMap(index -> "worker-" + index, index -> "rack-" + rackNumbers.get(index)));
     }
 
     private static List<List<String>> placeFiles(CopySets ring, int fileCount, int replicaCount) {
         List<String> workerIds = ring.getWorkerIds();
         return IntStream.range(0, fileCount)
-                .mapToObj(index -> ring.selectWorkers(workerIds.get(index % workerIds.size()), index / workerIds.size(), replicaCount))
+                .mapToObj(index -> ring.selectWorkers(
+                        workerIds.get(index % workerIds.size()), index / workerIds.size(), replicaCount))
                 .toList();
     }
 }

@@ -86,7 +86,9 @@ class RebalancerTest {
 
     private static List<List<String>> placeFiles(int workerCount, int replicaCount) {
         CopySets ring = CopySets.withoutRacks(listWorkerIds(workerCount));
-return IntStream.range(0, FILE_COUNT).mapToObj(index -> ring.selectWorkers(ring.getWorkerIds().get(index % workerCount), index / workerCount, replicaCount))
+        return IntStream.range(0, FILE_COUNT)
+                .mapToObj(index -> ring.selectWorkers(
+                        ring.getWorkerIds().get(index % workerCount), index / workerCount, replicaCount))
                 .toList();
     }
 
