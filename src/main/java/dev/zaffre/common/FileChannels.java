@@ -1,5 +1,6 @@
 package dev.zaffre.common;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,7 +13,7 @@ public final class FileChannels {
     public static void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
         while (target.hasRemaining()) {
             if (channel.read(target, offset + target.position()) < 0) {
-                throw new IOException("the file ends at offset " + channel.size());
+                throw new EOFException("the file ends at offset " + channel.size());
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.zaffre.plan;
 
+import dev.zaffre.common.UserText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ public record PlanOutline(List<ImageOutline> images, List<FragmentOutline> fragm
     public static final int MAIN_PLAN = -1;
 
     private static final String INDENT = "  ";
+    private static final int MAX_KEPT_DESCRIPTION_LENGTH = 2000;
 
     /** {@code plan} is absent for the shared image of a table. */
     public record ImageOutline(
@@ -31,10 +33,31 @@ public record PlanOutline(List<ImageOutline> images, List<FragmentOutline> fragm
         return create(plan, MAIN_PLAN, statisticsByPlan);
     }
 
+    /** Returns a copy whose size does not depend on the literals of the plan. */
+    public PlanOutline truncateDescriptions() {
+        return new PlanOutline(
+                images.stream()
+                        .map(image -> new ImageOutline(
+                                image.id,
+                                image.description,
+                                image.plan == null ? null : image.plan.truncateDescriptions()))
+                        .toList(),
+                fragments.stream().map(PlanOutline::truncateSteps).toList());
+    }
+
     public String formatText() {
         StringBuilder text = new StringBuilder();
         appendText(text, "");
         return text.toString();
+    }
+
+    private static FragmentOutline truncateSteps(FragmentOutline fragment) {
+        List<StepOutline> steps = fragment.steps.stream()
+                .map(step -> new StepOutline(
+                        UserText.truncateText(step.description, MAX_KEPT_DESCRIPTION_LENGTH), step.statistics))
+                .toList();
+        return new FragmentOutline(
+                fragment.id, fragment.placement, fragment.estimatedInputRowCount, fragment.inputFragmentIds, steps);
     }
 
     private static PlanOutline create(QueryPlan plan, int planId, Map<Integer, PlanStatistics> statisticsByPlan) {

@@ -13,7 +13,7 @@ final class ResultState {
     record Fetch(PageRequest request, CompletableFuture<Page> page) {}
 
     final SegmentLog log;
-    final boolean isExpectedSmall;
+    final SpoolAccount account;
     final CompletableFuture<Boolean> spooledFuture = new CompletableFuture<>();
     final CompletableFuture<ZaffreException> failureFuture = new CompletableFuture<>();
 
@@ -28,11 +28,11 @@ final class ResultState {
     private @Nullable ZaffreException failure;
     private @Nullable CompletableFuture<Boolean> blocker;
 
-    ResultState(SpoolLock lock, SegmentLog log, long admissionReservation, boolean isExpectedSmall) {
+    ResultState(SpoolLock lock, SegmentLog log, SpoolAccount account) {
         this.lock = lock;
         this.log = log;
-        this.admissionReservation = admissionReservation;
-        this.isExpectedSmall = isExpectedSmall;
+        this.admissionReservation = account.getCommittedBytes();
+        this.account = account;
         log.setReservedBytes(admissionReservation);
     }
 
@@ -80,6 +80,7 @@ final class ResultState {
             failure = cause;
             log.discardAll();
             propagateChanges();
+            account.close();
             lock.deferAction(() -> failureFuture.complete(cause));
         }
     }

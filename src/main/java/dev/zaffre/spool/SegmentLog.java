@@ -16,6 +16,7 @@ final class SegmentLog {
 
     private final SpoolBudget budget;
     private final SegmentManager manager;
+    private final SpoolAccount account;
     private final Deque<Segment> pendingSegments = new ArrayDeque<>(1);
     private final TreeMap<Long, Segment> segmentsByFirstRow = new TreeMap<>();
     /** The segments that are IN_MEMORY. */
@@ -28,9 +29,9 @@ final class SegmentLog {
     private long usedBytes;
     private long spillableBytes;
     private long reservedBytes;
-    private long committedBytes;
 
-    SegmentLog(SpoolBudget budget, SegmentManager manager) {
+    SegmentLog(SpoolBudget budget, SegmentManager manager, SpoolAccount account) {
+        this.account = account;
         this.budget = budget;
         this.manager = manager;
     }
@@ -62,7 +63,7 @@ final class SegmentLog {
 
     /** Returns how much more the budget must commit if the log grows by {@code byteCount}. */
     long getUncommittedBytes(long byteCount) {
-        return usedBytes + byteCount - committedBytes;
+        return usedBytes + byteCount - account.getCommittedBytes();
     }
 
     void setReservedBytes(long byteCount) {
@@ -73,7 +74,7 @@ final class SegmentLog {
     /** Returns the pinned segment that the next frame is copied to. */
     Segment beginAppend(int frameSize) {
         if (lastSegment == null || !lastSegment.acceptsFrame(frameSize)) {
-            long targetSize = Math.min(appendedBytes / SEGMENT_GROWTH_DIVISOR, budget.getMaxSegmentSize());
+            long targetSize = Math.min(appendedBytes / SEGMENT_GROWTH_DIVISOR, budget.getMaxSegmentSize(account));
             // The pool reuses blocks of the same size, and wastes nothing on a power of two.
             int roundedSize = (int) Long.highestOneBit(targetSize) - Buffer.PADDING;
             lastSegment =
@@ -198,7 +199,6 @@ final class SegmentLog {
 
     private void addUsedBytes(long byteCount) {
         usedBytes += byteCount;
-        budget.addCommittedBytes(Math.max(usedBytes, reservedBytes) - committedBytes);
-        committedBytes = Math.max(usedBytes, reservedBytes);
+        account.setCommittedBytes(Math.max(usedBytes, reservedBytes));
     }
 }

@@ -104,7 +104,7 @@ final class SpaceScheduler {
     }
 
     private boolean isSmall(ResultState result) {
-        return result.isExpectedSmall && budget.isSmall(result.log.getAppendedBytes());
+        return result.account.isSmall(result.log.getAppendedBytes());
     }
 
     private Purpose getReadAheadPurpose(ResultState result) {
@@ -113,7 +113,7 @@ final class SpaceScheduler {
 
     private boolean canCommitReadAhead(ResultState result) {
         long uncommittedBytes = result.log.getUncommittedBytes(result.log.getPendingBytes());
-        return budget.canCommit(uncommittedBytes, getReadAheadPurpose(result));
+        return budget.canCommit(result.account, uncommittedBytes, getReadAheadPurpose(result));
     }
 
     private boolean tryReservePage(ResultState result, Fetch fetch, Purpose purpose) {
@@ -122,7 +122,7 @@ final class SpaceScheduler {
         }
         result.discardSkippedRows(fetch);
         long missingBytes = estimateMissingBytes(result.log, fetch.request());
-        if (budget.canCommit(result.log.getUncommittedBytes(missingBytes), purpose)) {
+        if (budget.canCommit(result.account, result.log.getUncommittedBytes(missingBytes), purpose)) {
             result.reservePage(missingBytes);
             return true;
         }
@@ -157,7 +157,7 @@ final class SpaceScheduler {
         long nowNanos = System.nanoTime();
         long stalledNanos = nowNanos - stallNanosByResult.computeIfAbsent(result, _ -> nowNanos);
         long pageBytes = result.log.getUsedBytes() + estimateMissingBytes(result.log, fetch.request());
-        boolean canEverFit = pageBytes <= purpose.getShare(budget.getCapacity());
+        boolean canEverFit = pageBytes <= purpose.getShare(Math.min(budget.getCapacity(), result.account.userLimit()));
         boolean awaitsOnlyMemory = canCommitReadAhead(result) || isBelowMinimumSpace(result.log);
         boolean awaitsSpill = awaitsOnlyMemory && manager.isFreeingSpace();
         if (awaitsSpill || (canEverFit && stalledNanos <= pageTimeout.toNanos())) {
@@ -171,7 +171,7 @@ final class SpaceScheduler {
                                 fetch.request().offset(),
                                 Units.formatSize(pageBytes),
                                 canEverFit ? "not free" : "more than one query can hold",
-                                budget.describeLimits());
+                                budget.describeLimits(result.account));
         result.refuseFetch(fetch, new ZaffreException(ErrorCode.PAGE_TOO_LARGE, message));
         return true;
     }

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.Timers;
+import dev.zaffre.common.Workload;
 import dev.zaffre.memory.MemoryPool;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,7 @@ public final class Spool implements AutoCloseable {
     final SegmentStore store;
     final SegmentManager manager;
     final SpaceScheduler scheduler;
+    final Duration pageTimeout;
 
     private final long memoryLimit;
     private final long diskLimit;
@@ -48,7 +50,8 @@ public final class Spool implements AutoCloseable {
                 (task, _) -> task.run());
         allocator = new SegmentAllocator(lock, pool, ioExecutor);
         manager = new SegmentManager(lock, budget, allocator, store, ioExecutor);
-        scheduler = new SpaceScheduler(budget, manager, configuration.get(SpoolSettings.PAGE_TIMEOUT));
+        pageTimeout = configuration.get(SpoolSettings.PAGE_TIMEOUT);
+        scheduler = new SpaceScheduler(budget, manager, pageTimeout);
         Timers.scheduleRepeatedly(ioExecutor, TICK, () -> lock.update(allocator::freeIdleSpares));
         metrics.registerGauge(
                 "zaffre_spool_memory_bytes",
@@ -68,13 +71,15 @@ public final class Spool implements AutoCloseable {
                 pool::getUsedBytes);
     }
 
-    /** Reserves space for a result of about {@code expectedBytes} encoded bytes, or throws BUSY. */
-    public SpooledResult admitResult(List<Type> types, long expectedBytes) {
-        ResultState state = lock.updateAndGet(() -> new ResultState(
-                lock,
-                new SegmentLog(budget, manager),
-                budget.computeReservation(expectedBytes, manager.isDiskFull()),
-                budget.isSmall(expectedBytes)));
+    /**
+     * Reserves space for a result of about {@code expectedBytes} encoded bytes, or throws BUSY. All results of the
+     * workload's user may hold {@code userLimit} bytes.
+     */
+    public SpooledResult admitResult(List<Type> types, long expectedBytes, Workload workload, long userLimit) {
+        ResultState state = lock.updateAndGet(() -> {
+            SpoolAccount account = budget.openAccount(workload, userLimit, expectedBytes, manager.isDiskFull());
+            return new ResultState(lock, new SegmentLog(budget, manager, account), account);
+        });
         return new SpooledResult(this, state, types);
     }
 

@@ -2,6 +2,8 @@ package dev.zaffre.spool;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
+import dev.zaffre.common.UsageLedger;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 
@@ -39,7 +41,10 @@ final class SpoolBudget {
 
     private final long memoryLimit;
     private final long diskLimit;
-    private long committedBytes;
+    private final UsageLedger usage = new UsageLedger();
+    /** It alone sets the headroom of small results, which a user's large results therefore cannot displace. */
+    private final UsageLedger smallUsage = new UsageLedger();
+
     private long memoryBytes;
     private long diskBytes;
 
@@ -49,32 +54,81 @@ final class SpoolBudget {
     }
 
     /**
-     * Returns the bytes to reserve for a new result, or throws BUSY. The reservation is a window, which lets the query
+     * Opens the account of a new result with its reservation, or throws BUSY.
+     * The reservation is a window, which lets the query
      * finish at its client's pace, plus the expected size. Expected sizes leave a quarter of the capacity alone, so that
      * overestimates cannot cause refusals by themselves.
      */
-    long computeReservation(long expectedBytes, boolean isDiskFull) {
-        long capacity = isDiskFull ? memoryLimit + diskBytes : getCapacity();
-        long windowSize = Math.min(Math.min(expectedBytes, MAX_WINDOW_SIZE) * MAX_ESTIMATE_ERROR, capacity / 8);
-        windowSize = Math.clamp(windowSize, MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
-        Purpose purpose = isSmall(expectedBytes) ? Purpose.SMALL_RESULT : Purpose.READ_AHEAD;
-        long requiredBytes = Math.max(windowSize, Math.min(expectedBytes, capacity / 8));
-        if (committedBytes > 0 && committedBytes + requiredBytes > purpose.getShare(capacity)) {
-            throw new ZaffreException(
-                    ErrorCode.BUSY,
-                    "The spool cannot admit a result of about %s: %s of %s are in use or reserved (%s)"
-                            .formatted(
-                                    Units.formatSize(expectedBytes),
-                                    Units.formatSize(committedBytes),
-                                    Units.formatSize(capacity),
-                                    isDiskFull ? "the disk accepts no writes" : describeLimits()));
+    SpoolAccount openAccount(Workload workload, long userLimit, long expectedBytes, boolean isDiskFull) {
+        long maxSmallBytes = Math.min(MAX_SMALL_RESULT_SIZE, Math.min(getCapacity(), userLimit) / 64);
+        SpoolAccount account = new SpoolAccount(
+                workload,
+                userLimit,
+                expectedBytes <= maxSmallBytes ? maxSmallBytes : -1,
+                usage.openAccount(workload.user(), workload.weight(), workload.application()),
+                smallUsage.openAccount(workload.user(), workload.weight(), workload.application()));
+        try {
+            account.setCommittedBytes(computeReservation(account, expectedBytes, isDiskFull));
+            return account;
+        } catch (ZaffreException e) {
+            account.close();
+            throw e;
         }
-        long spareBytes = Purpose.READ_AHEAD.getShare(capacity) - capacity / 4 - committedBytes - windowSize;
-        return windowSize + Math.clamp(spareBytes / 2, 0, expectedBytes);
     }
 
-    boolean isSmall(long resultBytes) {
-        return resultBytes <= Math.min(MAX_SMALL_RESULT_SIZE, getCapacity() / 64);
+    private long computeReservation(SpoolAccount account, long expectedBytes, boolean isDiskFull) {
+        long spoolCapacity = isDiskFull ? memoryLimit + diskBytes : getCapacity();
+        long capacity = Math.min(spoolCapacity, account.userLimit());
+        long windowSize = Math.min(Math.min(expectedBytes, MAX_WINDOW_SIZE) * MAX_ESTIMATE_ERROR, capacity / 16);
+        windowSize = Math.clamp(windowSize, MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
+        Purpose purpose = account.isSmall(expectedBytes) ? Purpose.SMALL_RESULT : Purpose.READ_AHEAD;
+        long requiredBytes = Math.max(windowSize, Math.min(expectedBytes, capacity / 16));
+        long userBytes = account.usage().getUserAmount();
+        if (userBytes > 0 && requiredBytes > getUserFreeBytes(account, purpose)) {
+            throw createRefusal(expectedBytes, userBytes, account.userLimit(), account.describeUserLimit());
+        }
+        // A full disk cannot honor the reservations of large results, and these never take the last tenth of the
+        // memory.
+        long freeBytes = isDiskFull && purpose == Purpose.SMALL_RESULT
+                ? memoryLimit - memoryBytes - account.smallUsage().getHeadroom()
+                : getFreeBytes(account, purpose, spoolCapacity);
+        if (usage.getTotalAmount() > 0 && requiredBytes > freeBytes) {
+            throw createRefusal(
+                    expectedBytes,
+                    usage.getTotalAmount(),
+                    spoolCapacity,
+                    isDiskFull ? "the disk accepts no writes" : describeLimits());
+        }
+        long readAheadBytes = getAvailableBytes(account, Purpose.READ_AHEAD, spoolCapacity);
+        return windowSize + Math.clamp((readAheadBytes - capacity / 4 - windowSize) / 2, 0, expectedBytes);
+    }
+
+    private static ZaffreException createRefusal(long expectedBytes, long committedBytes, long capacity, String cause) {
+        return new ZaffreException(
+                ErrorCode.BUSY,
+                "The spool cannot admit a result of about %s: %s of %s are in use or reserved (%s)"
+                        .formatted(
+                                Units.formatSize(expectedBytes),
+                                Units.formatSize(committedBytes),
+                                Units.formatSize(capacity),
+                                cause));
+    }
+
+    private long getAvailableBytes(SpoolAccount account, Purpose purpose, long capacity) {
+        return Math.min(getFreeBytes(account, purpose, capacity), getUserFreeBytes(account, purpose));
+    }
+
+    private long getFreeBytes(SpoolAccount account, Purpose purpose, long capacity) {
+        long headroom = switch (purpose) {
+            case READ_AHEAD -> account.usage().getHeadroom();
+            case PAGE -> 0;
+            case SMALL_RESULT -> account.smallUsage().getHeadroom();
+        };
+        return purpose.getShare(capacity) - usage.getTotalAmount() - headroom;
+    }
+
+    private static long getUserFreeBytes(SpoolAccount account, Purpose purpose) {
+        return purpose.getShare(account.userLimit()) - account.usage().getUserAmount();
     }
 
     long getCapacity() {
@@ -82,13 +136,13 @@ final class SpoolBudget {
     }
 
     /** Returns the size that segments should stay below. It falls with the free space, so that windows suffice. */
-    int getMaxSegmentSize() {
-        long freeBytes = Purpose.READ_AHEAD.getShare(getCapacity()) - committedBytes;
+    int getMaxSegmentSize(SpoolAccount account) {
+        long freeBytes = getAvailableBytes(account, Purpose.READ_AHEAD, getCapacity());
         return Math.clamp(Math.min(memoryLimit, freeBytes) / 32, MIN_SEGMENT_SIZE, MAX_SEGMENT_SIZE);
     }
 
-    boolean canCommit(long byteCount, Purpose purpose) {
-        return byteCount <= 0 || committedBytes + byteCount <= purpose.getShare(getCapacity());
+    boolean canCommit(SpoolAccount account, long byteCount, Purpose purpose) {
+        return byteCount <= 0 || byteCount <= getAvailableBytes(account, purpose, getCapacity());
     }
 
     /** A segment that is larger than the memory may pass through it on its way to the disk. */
@@ -106,10 +160,6 @@ final class SpoolBudget {
         return memoryBytes - Purpose.READ_AHEAD.getShare(memoryLimit) / 4 * 3;
     }
 
-    void addCommittedBytes(long byteCount) {
-        committedBytes += byteCount;
-    }
-
     void addMemoryBytes(long byteCount) {
         memoryBytes += byteCount;
     }
@@ -119,10 +169,14 @@ final class SpoolBudget {
     }
 
     SpoolUsage getUsage() {
-        return new SpoolUsage(memoryBytes, diskBytes, committedBytes);
+        return new SpoolUsage(memoryBytes, diskBytes, usage.getTotalAmount());
     }
 
-    String describeLimits() {
+    String describeLimits(SpoolAccount account) {
+        return describeLimits() + (account.userLimit() < getCapacity() ? ", " + account.describeUserLimit() : "");
+    }
+
+    private String describeLimits() {
         return "spool.memory_limit=%s, spool.disk_limit=%s"
                 .formatted(Units.formatSize(memoryLimit), Units.formatSize(diskLimit));
     }

@@ -8,14 +8,20 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.ResultState.Fetch;
 import dev.zaffre.spool.Segment.Block;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One query's result in the spool. It holds its space until {@link #abortResult}. Thread-safe. */
 public final class SpooledResult implements ResultWriter {
+    private static final long READ_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** A pinned block; {@code memory} is empty if the segment is on disk. */
     private record PinnedBlock(Segment segment, Block block, Buffer memory) {}
 
@@ -147,14 +153,35 @@ public final class SpooledResult implements ResultWriter {
             if (pinned.memory().size() > 0) {
                 pinned.memory().copyTo(block.offset(), target, 0, block.size());
             } else {
-                spool.store.readSegment(pinned.segment().id, block.offset(), target);
+                readSegment(pinned.segment().id, block.offset(), target);
             }
             block.verifyFrames(target);
             return block.firstRow();
-        } catch (IOException e) {
-            throw new ZaffreException(ErrorCode.DATA_CORRUPT, e.toString(), e);
         } finally {
             lock.update(() -> spool.manager.unpinSegment(pinned.segment()));
+        }
+    }
+
+    /** Only a missing or truncated file is damage. Any other error, such as a lack of file descriptors, may be transient. */
+    private void readSegment(long segmentId, long offset, Buffer target) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                spool.store.readSegment(segmentId, offset, target);
+                return;
+            } catch (NoSuchFileException | EOFException e) {
+                throw new ZaffreException(ErrorCode.DATA_CORRUPT, e.toString(), e);
+            } catch (IOException e) {
+                if (System.nanoTime() - startNanos > spool.pageTimeout.toNanos()
+                        || whenFailed().isDone()) {
+                    throw new ZaffreException(
+                            ErrorCode.DATA_UNAVAILABLE,
+                            "Cannot read the spool's disk within " + SpoolSettings.PAGE_TIMEOUT.key() + ": " + e
+                                    + ". The result is kept; repeat the fetch",
+                            e);
+                }
+                LockSupport.parkNanos(READ_RETRY_NANOS);
+            }
         }
     }
 

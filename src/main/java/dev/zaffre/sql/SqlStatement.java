@@ -18,6 +18,8 @@ public record SqlStatement(String text, List<Literal> parameters) {
     /** Up to this year, the microseconds since 1970 fit a long. */
     private static final int MAX_YEAR = 290_000;
 
+    private static final long PARAMETER_OBJECT_BYTES = 72;
+
     public SqlStatement(String text) {
         this(text, List.of());
     }
@@ -31,8 +33,12 @@ public record SqlStatement(String text, List<Literal> parameters) {
         return new SqlStatement(text, List.copyOf(parameters));
     }
 
+    public long estimateHeapBytes() {
+        return Character.BYTES * computeLength() + PARAMETER_OBJECT_BYTES * parameters.size();
+    }
+
     /** Returns the characters of the text and the values. */
-    long computeLength() {
+    public long computeLength() {
         return text.length()
                 + parameters.stream()
                         .mapToLong(parameter -> String.valueOf(parameter.text()).length())

@@ -42,7 +42,7 @@ class DamagedSegmentTest {
 
     @Test
     void swappedFramesOfEqualSizeFailTheQuery() {
-        SpooledResult result = spool.admitResult(NumberedRows.TYPES, 0);
+        SpooledResult result = NumberedRows.admitResult(spool, 0);
         for (long firstNumber : List.of(100L, 151L)) {
             NumberedRows.appendFrame(result, firstNumber, FRAME_ROW_COUNT);
             NumberedRows.awaitSpace(result);
@@ -61,7 +61,7 @@ class DamagedSegmentTest {
 
     /** Spools a result, changes its first segment, checks all rows, and returns the changed segment. */
     private byte[] checkResult(UnaryOperator<byte[]> changeSegment) {
-        SpooledResult result = spool.admitResult(NumberedRows.TYPES, 0);
+        SpooledResult result = NumberedRows.admitResult(spool, 0);
         try {
             NumberedRows.writeResult(result, ROW_COUNT, FRAME_ROW_COUNT, () -> false);
             byte[] segment = store.segments.compute(

@@ -4,13 +4,17 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A disk on the heap, which another program can fill. */
 final class FakeSegmentStore implements SegmentStore {
     final Map<Long, byte[]> segments = new ConcurrentHashMap<>();
     volatile boolean isFull;
+    /** This many reads fail next. */
+    final AtomicInteger failingReadCount = new AtomicInteger();
 
     @Override
     public long getFreeBytes() {
@@ -27,6 +31,9 @@ final class FakeSegmentStore implements SegmentStore {
 
     @Override
     public void readSegment(long segmentId, long offset, Buffer target) throws IOException {
+        if (failingReadCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+            throw new FileSystemException("Too many open files");
+        }
         if (offset + target.size() > segments.get(segmentId).length) {
             throw new EOFException();
         }

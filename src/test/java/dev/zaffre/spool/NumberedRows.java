@@ -7,6 +7,7 @@ import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Workload;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
@@ -22,6 +23,10 @@ public final class NumberedRows {
     private static final MemoryPool POOL = new MemoryPool("test", 1L << 30);
 
     private NumberedRows() {}
+
+    static SpooledResult admitResult(Spool spool, long expectedBytes) {
+        return spool.admitResult(TYPES, expectedBytes, Workload.SYSTEM, Long.MAX_VALUE);
+    }
 
     public static String getText(long number) {
         return number + "_".repeat(85 + (int) (number % 17));

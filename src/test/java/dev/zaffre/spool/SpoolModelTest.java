@@ -52,7 +52,7 @@ class SpoolModelTest {
 
     private static void admitResult(Spool spool, Random random, List<Model> models) {
         try {
-            models.add(new Model(spool.admitResult(NumberedRows.TYPES, 1L << random.nextInt(26)), random));
+            models.add(new Model(NumberedRows.admitResult(spool, 1L << random.nextInt(26)), random));
         } catch (ZaffreException e) {
             assertThat(e.getCode()).isEqualTo(ErrorCode.BUSY);
             assertThat(models).as("results that hold space").isNotEmpty();

@@ -1,11 +1,13 @@
 package dev.zaffre.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.testing.Polling;
 import java.util.ArrayList;
@@ -13,15 +15,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SpoolTest {
     private static final long MEMORY_LIMIT = 8 << 20;
+    private static final Workload ANALYST = new Workload("ann", "analysts", 1, Long.MAX_VALUE, 0, false, 0);
 
     private final FakeSegmentStore store = new FakeSegmentStore();
     private final Spool spool = new Spool(
-            store, new Configuration(Map.of("spool.memory_limit", String.valueOf(MEMORY_LIMIT))), new Metrics());
+            store,
+            new Configuration(
+                    Map.of("spool.memory_limit", String.valueOf(MEMORY_LIMIT), "spool.page_timeout", "500ms")),
+            new Metrics());
     private final List<SpooledResult> results = new ArrayList<>();
 
     @AfterEach
@@ -51,6 +58,70 @@ class SpoolTest {
         result.whenSpooled().orTimeout(30, TimeUnit.SECONDS).join();
         admitResult(30 << 20);
         NumberedRows.assertRows(result, awaitPage(result, 120_000, 180_000), 0);
+    }
+
+    @Test
+    void aFullDiskRefusesNoSmallResult() {
+        store.isFull = true;
+        SpooledResult export = admitResult(300 << 20);
+        var _ = CompletableFuture.runAsync(() -> appendRows(export, 300_000));
+        Polling.waitUntil("the producer is blocked", () -> export.getBlocker() != null);
+        Polling.waitUntil("a write has failed", () -> spool.lock.read(spool.manager::isDiskFull));
+
+        for (int index = 0; index < 20; index++) {
+            SpooledResult result = admitResult(1000);
+            appendRows(result, 10);
+            NumberedRows.assertRows(result, awaitPage(result, 0, 10), 0);
+        }
+    }
+
+    @Test
+    void readErrorsAreRetriedAndNeverDiscardTheResult() {
+        SpooledResult result = admitResult(0);
+        appendRows(result, 200_000);
+        Page page = awaitPage(result, 100_000, 10_000);
+        store.failingReadCount.set(Integer.MAX_VALUE);
+        assertThatThrownBy(() -> NumberedRows.assertRows(result, page, 0))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_UNAVAILABLE)
+                .hasMessageContaining("Too many open files");
+
+        store.failingReadCount.set(1);
+        NumberedRows.assertRows(result, page, 0);
+        assertThat(result.getStatus().spooled()).isTrue();
+    }
+
+    @Test
+    void aUserWhoFillsTheSpoolLeavesSpaceForAnother() {
+        try (Spool smallSpool = new Spool(
+                store,
+                new Configuration(Map.of("spool.memory_limit", "64MB", "spool.disk_limit", "0")),
+                new Metrics())) {
+            assertThatThrownBy(
+                            () -> IntStream.range(0, 200).forEach(_ -> NumberedRows.admitResult(smallSpool, 1 << 30)))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.BUSY);
+
+            assertThatCode(() -> smallSpool.admitResult(NumberedRows.TYPES, 1 << 30, ANALYST, Long.MAX_VALUE))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void theSpoolLimitOfAUserCausesBackpressureAndErrorsThatNameIt() {
+        long userLimit = 4 << 20;
+        SpooledResult result = spool.admitResult(NumberedRows.TYPES, 30 << 20, ANALYST, userLimit);
+        results.add(result);
+        var _ = CompletableFuture.runAsync(() -> appendRows(result, 100_000));
+        Polling.waitUntil("half of the limit is used", () -> result.getStatus().usedBytes() > userLimit / 2);
+
+        assertThatThrownBy(() -> awaitPage(result, 0, 100_000))
+                .hasMessageContaining("spool_limit=4.0MB of resource group analysts");
+        assertThatThrownBy(() -> spool.admitResult(NumberedRows.TYPES, 30 << 20, ANALYST, userLimit))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.BUSY)
+                .hasMessageContaining("spool_limit=4.0MB of resource group analysts");
+        for (long offset = 0; offset < 100_000; offset += 10_000) {
+            NumberedRows.assertRows(result, awaitPage(result, offset, 10_000), 0);
+            assertThat(result.getStatus().usedBytes()).isLessThanOrEqualTo(userLimit);
+        }
     }
 
     @Test
@@ -93,7 +164,7 @@ class SpoolTest {
     void spareBuffersOfALargeResultAreFreedOnceItStopsGrowing() {
         try (Spool largeSpool =
                 new Spool(store, new Configuration(Map.of("spool.memory_limit", "1GB")), new Metrics())) {
-            SpooledResult result = largeSpool.admitResult(NumberedRows.TYPES, 0);
+            SpooledResult result = NumberedRows.admitResult(largeSpool, 0);
             appendRows(result, 300_000);
             NumberedRows.assertRows(result, awaitPage(result, 150_000, 150_000), 0);
             awaitPage(result, 300_000, 1);
@@ -102,7 +173,7 @@ class SpoolTest {
     }
 
     private SpooledResult admitResult(long expectedBytes) {
-        results.add(spool.admitResult(NumberedRows.TYPES, expectedBytes));
+        results.add(NumberedRows.admitResult(spool, expectedBytes));
         return results.getLast();
     }
 

@@ -1,14 +1,19 @@
 package dev.zaffre.coordinator.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.UsageLedger;
+import dev.zaffre.common.UsageLedger.Account;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Grants a limited number of permits at a time, in the order of a {@link FairQueue}. Thread-safe. */
+/**
+ * Grants a limited number of permits at a time, in the order of a {@link FairQueue}. A permit cannot be preempted, so an
+ * owner within its fair share of the soft limit does not wait for those above theirs, up to the hard limit. Thread-safe.
+ */
 public final class AdmissionQueue {
     private final Duration permitTimeout;
 
@@ -16,36 +21,71 @@ public final class AdmissionQueue {
     private final FairQueue<Permit> waitingPermits = new FairQueue<>();
 
     @GuardedBy("this")
-    private final SequencedSet<Permit> waitingPermitsByAge = new LinkedHashSet<>();
+    private final SequencedMap<Permit, FairQueue.Entry<Permit>> entriesByAge = new LinkedHashMap<>();
+
+    /** Counts the permits that wait or are granted. */
+    @GuardedBy("this")
+    private final UsageLedger demand = new UsageLedger();
 
     @GuardedBy("this")
     private int grantedCount;
 
     @GuardedBy("this")
-    private int limit;
+    private int softLimit;
 
-    /** A permit that is held for longer than {@code permitTimeout} no longer counts toward the limit. */
-    public AdmissionQueue(Duration permitTimeout) {
+    @GuardedBy("this")
+    private int hardLimit;
+
+    /** A permit that is held for longer than {@code permitTimeout} no longer counts toward the limits. */
+    AdmissionQueue(Duration permitTimeout) {
         this.permitTimeout = permitTimeout;
     }
 
-    /** Requests one of {@code currentLimit} permits for work of a positive {@code cost}. */
-    public Permit requestPermit(QueryOwner owner, double cost, int currentLimit) {
-        Permit permit = new Permit(owner, cost);
+    /** Sets the limits, which apply from the next request or release on. */
+    synchronized void setLimits(int newSoftLimit, int newHardLimit) {
+        softLimit = newSoftLimit;
+        hardLimit = newHardLimit;
+    }
+
+    /** Requests a permit for work of a positive {@code cost}. */
+    Permit requestPermit(QueryOwner owner, double cost) {
+        Permit permit;
+        boolean isGranted;
         synchronized (this) {
-            limit = currentLimit;
-            waitingPermits.add(permit);
-            waitingPermitsByAge.add(permit);
+            permit = new Permit(owner.openAccount(demand));
+            // Requests wait only while the soft limit is reached, so this overtakes none that has an equal claim.
+            isGranted = grantedCount < getLimit(permit.account);
+            if (isGranted) {
+                grantedCount++;
+            } else {
+                entriesByAge.put(permit, waitingPermits.add(permit, owner, cost));
+            }
         }
-        grantPermits();
+        if (isGranted) {
+            permit.notifyHolder();
+        }
         return permit;
     }
 
-    /** Returns how long the oldest request has waited; zero if none waits. */
-    public synchronized Duration getLongestWait() {
-        return waitingPermitsByAge.isEmpty()
-                ? Duration.ZERO
-                : Duration.ofNanos(System.nanoTime() - waitingPermitsByAge.getFirst().requestNanos);
+    /**
+     * Returns how long the oldest request has waited, or zero if {@code owner} would demand less than that request's owner:
+     * a backlog does not delay those that demand less.
+     */
+    synchronized Duration estimateWait(QueryOwner owner) {
+        if (entriesByAge.isEmpty()) {
+            return Duration.ZERO;
+        }
+        Permit oldest = entriesByAge.firstEntry().getKey();
+        try (Account account = owner.openAccount(demand)) {
+            account.setAmount(1);
+            return getDemand(account) < getDemand(oldest.account)
+                    ? Duration.ZERO
+                    : Duration.ofNanos(System.nanoTime() - oldest.requestNanos);
+        }
+    }
+
+    private static long getDemand(Account account) {
+        return account.getUserAmount() + account.getApplicationAmount();
     }
 
     private void grantPermits() {
@@ -55,48 +95,52 @@ public final class AdmissionQueue {
     }
 
     private synchronized @Nullable Permit pollPermit() {
-        if (grantedCount >= limit || waitingPermits.isEmpty()) {
+        if (waitingPermits.isEmpty() || grantedCount >= getLimit(waitingPermits.getFirst().account)) {
             return null;
         }
         Permit permit = waitingPermits.removeFirst();
-        waitingPermitsByAge.remove(permit);
+        entriesByAge.remove(permit);
         grantedCount++;
         return permit;
     }
 
+    /** The applications of a user above its share get only half of the excess, so that the rest stays for other users. */
+    @GuardedBy("this")
+    private int getLimit(Account account) {
+        int userShare = softLimit / demand.getUserCount();
+        if (account.getUserAmount() <= userShare) {
+            return hardLimit;
+        }
+        int applicationShare = Math.ceilDiv(userShare, account.getApplicationCount());
+        return account.getApplicationAmount() <= applicationShare ? (softLimit + hardLimit) / 2 : softLimit;
+    }
+
     private void releasePermit(Permit permit) {
         synchronized (this) {
-            if (waitingPermitsByAge.remove(permit)) {
-                waitingPermits.remove(permit);
+            FairQueue.Entry<Permit> entry = entriesByAge.remove(permit);
+            if (entry != null) {
+                waitingPermits.remove(entry);
             } else {
                 grantedCount--;
             }
+            permit.account.close();
         }
         grantPermits();
     }
 
     /** A request that waits or has been granted. */
-    public final class Permit implements FairQueue.Entry, AutoCloseable {
-        private final QueryOwner owner;
-        private final double cost;
+    public final class Permit implements AutoCloseable {
+        private final Account account;
+        private final long concurrentCount;
         private final long requestNanos = System.nanoTime();
         private final CompletableFuture<Void> grant = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> release = new CompletableFuture<>();
 
-        private Permit(QueryOwner owner, double cost) {
-            this.owner = owner;
-            this.cost = cost;
+        private Permit(Account account) {
+            this.account = account;
+            account.setAmount(1);
+            concurrentCount = account.getApplicationAmount();
             var _ = release.thenRun(() -> releasePermit(this));
-        }
-
-        @Override
-        public QueryOwner getOwner() {
-            return owner;
-        }
-
-        @Override
-        public double getCost() {
-            return cost;
         }
 
         public CompletableFuture<Void> whenGranted() {
@@ -107,6 +151,11 @@ public final class AdmissionQueue {
         @Override
         public void close() {
             release.complete(null);
+        }
+
+        /** Returns how many permits, this one included, its application held or awaited at the request. */
+        long getConcurrentCount() {
+            return concurrentCount;
         }
 
         private void notifyHolder() {

@@ -34,11 +34,12 @@ public final class ClassQueues {
     public ClassQueues(int minRunningCount, Duration maxWait) {
         this.minRunningCount = minRunningCount;
         this.maxWait = maxWait;
+        retries.setLimits(1, 1);
     }
 
-    /** Throws BUSY while an admitted query has waited for its permit for longer than {@code maxWait}. */
-    public void checkCapacity() {
-        Duration wait = runs.getLongestWait();
+    /** Throws BUSY if a query of {@code owner} would wait for its permit for longer than {@code maxWait}. */
+    public void checkCapacity(QueryOwner owner) {
+        Duration wait = runs.estimateWait(owner);
         if (wait.compareTo(maxWait) > 0) {
             throw new ZaffreException(
                     ErrorCode.BUSY,
@@ -48,13 +49,15 @@ public final class ClassQueues {
     }
 
     public Permit requestPermit(QueryOwner owner, double cost, int workerCount) {
-        return runs.requestPermit(owner, cost, minRunningCount * (1 + LARGE_WORKER_COUNT / Math.max(1, workerCount)));
+        int limit = minRunningCount * (1 + LARGE_WORKER_COUNT / Math.max(1, workerCount));
+        runs.setLimits(limit, 2 * limit);
+        return runs.requestPermit(owner, cost);
     }
 
     /** Lets rejected queries try again one at a time. If {@code acceptance} fails, the next waits 1 ms more for each worker. */
     public CompletableFuture<Void> awaitRetry(QueryOwner owner, int workerCount, CompletableFuture<Void> acceptance) {
         Executor backoff = CompletableFuture.delayedExecutor(MIN_BACKOFF_MILLIS + workerCount, TimeUnit.MILLISECONDS);
-        Permit permit = retries.requestPermit(owner, 1, 1);
+        Permit permit = retries.requestPermit(owner, 1);
         var _ = acceptance.exceptionallyAsync(_ -> null, backoff).thenRun(permit::close);
         return permit.whenGranted();
     }

@@ -2,7 +2,6 @@ package dev.zaffre.coordinator.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,63 +10,63 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders entries by hierarchical self-clocked fair queueing over the keys of {@link QueryOwner}. Over time, the backlogged
+ * Orders values by hierarchical self-clocked fair queueing over the keys of {@link QueryOwner}. Over time, the backlogged
  * flows of each level are served equal costs, or for users, costs in proportion to their priority. Not thread-safe.
  */
-final class FairQueue<T extends FairQueue.Entry> {
-    /** Entries are compared by identity. */
-    interface Entry {
-        QueryOwner getOwner();
+final class FairQueue<T> {
+    /** A queued value; {@code keys} is its path from the root. */
+    record Entry<T>(T value, List<Object> keys, double cost) {}
 
-        /** Returns the expected cost, which is positive and constant. */
-        double getCost();
-    }
-
-    private final Flow root = new Flow(1, null);
+    private final Flow root = new Flow(1);
     private long nextSequence;
 
     boolean isEmpty() {
         return root.children.isEmpty();
     }
 
-    void add(T entry) {
-        Flow parent = root;
-        for (Object key : listKeys(entry)) {
-            Flow child = parent.children.get(key);
+    /** Adds a value whose expected {@code cost} is positive. */
+    Entry<T> add(T value, QueryOwner owner, double cost) {
+        Entry<T> entry = new Entry<>(
+                value, List.of(owner.user(), owner.application(), owner.connection(), nextSequence++), cost);
+        Flow flow = root;
+        int weight = owner.group().priority();
+        for (Object key : entry.keys()) {
+            Flow child = flow.children.get(key);
             if (child == null) {
-                int weight = parent == root ? entry.getOwner().group().priority() : 1;
-                child = new Flow(weight, key.equals(entry) ? entry : null);
-                parent.children.put(key, child);
-                parent.scheduleChild(child, entry);
+                child = new Flow(weight);
+                flow.children.put(key, child);
+                flow.scheduleChild(child, cost);
             }
-            parent = child;
+            flow = child;
+            weight = 1;
         }
-    }
-
-    /** Removes and returns the next entry of a queue that is not empty. */
-    T removeFirst() {
-        T entry = root.getFirstEntry();
-        root.removeEntry(listKeys(entry), /* isServed= */ true);
+        flow.leafEntry = entry;
         return entry;
     }
 
-    /** Removes {@code entry}, which must be queued, without charging its owner. */
-    void remove(T entry) {
-        root.removeEntry(listKeys(entry), /* isServed= */ false);
+    /** Returns the next value of a queue that is not empty. */
+    T getFirst() {
+        return root.getFirstEntry().value();
     }
 
-    private List<Object> listKeys(T entry) {
-        QueryOwner owner = entry.getOwner();
-        return List.of(owner.user(), owner.application(), owner.connection(), entry);
+    /** Removes and returns the next value of a queue that is not empty, and charges its owner. */
+    T removeFirst() {
+        Entry<T> entry = root.getFirstEntry();
+        root.removeEntry(entry.keys(), /* isServed= */ true);
+        return entry.value();
+    }
+
+    /** Removes {@code entry}, which must be queued, without charging its owner. */
+    void remove(Entry<T> entry) {
+        root.removeEntry(entry.keys(), /* isServed= */ false);
     }
 
     /** A node of the hierarchy. It exists only while it has entries. */
-    private final class Flow {
-        private final Map<Object, Flow> children = new HashMap<>();
-        private final NavigableSet<Flow> schedule = new TreeSet<>(
-                Comparator.<Flow>comparingDouble(flow -> flow.finishTime).thenComparingLong(flow -> flow.sequence));
+    private final class Flow implements Comparable<Flow> {
+        private final Map<Object, Flow> children = new HashMap<>(2);
+        private final NavigableSet<Flow> schedule = new TreeSet<>();
         private final int weight;
-        private final @Nullable T leafEntry;
+        private @Nullable Entry<T> leafEntry;
         /** The finish time of the child that was served last. */
         private double virtualTime;
         /** When this flow's next entry is due, in the parent's virtual time. */
@@ -75,17 +74,22 @@ final class FairQueue<T extends FairQueue.Entry> {
 
         private long sequence;
 
-        Flow(int weight, @Nullable T leafEntry) {
+        Flow(int weight) {
             this.weight = weight;
-            this.leafEntry = leafEntry;
         }
 
-        T getFirstEntry() {
+        @Override
+        public int compareTo(Flow other) {
+            int order = Double.compare(finishTime, other.finishTime);
+            return order != 0 ? order : Long.compare(sequence, other.sequence);
+        }
+
+        Entry<T> getFirstEntry() {
             return leafEntry != null ? leafEntry : schedule.first().getFirstEntry();
         }
 
-        void scheduleChild(Flow child, T nextEntry) {
-            child.finishTime = virtualTime + nextEntry.getCost() / child.weight;
+        void scheduleChild(Flow child, double cost) {
+            child.finishTime = virtualTime + cost / child.weight;
             child.sequence = nextSequence++;
             schedule.add(child);
         }
@@ -104,7 +108,7 @@ final class FairQueue<T extends FairQueue.Entry> {
                 children.remove(keys.getFirst());
             } else if (isServed) {
                 schedule.remove(child);
-                scheduleChild(child, child.getFirstEntry());
+                scheduleChild(child, child.getFirstEntry().cost());
             }
         }
     }

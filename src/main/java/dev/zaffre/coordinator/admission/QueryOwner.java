@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.admission;
 
+import dev.zaffre.common.UsageLedger;
+
 /**
  * The keys by which resources are divided: first among users, then among a user's applications, then among the connections
  * of an application.
@@ -9,4 +11,26 @@ package dev.zaffre.coordinator.admission;
 public record QueryOwner(String user, ResourceGroup group, int application, int connection) {
     /** The owner of work that all users share, such as the build of a table's image. */
     public static final QueryOwner SYSTEM = new QueryOwner("", ResourceGroup.DEFAULT, 0, 0);
+
+    /** Bounds the cost of {@link #hashStatement}, which runs on event loops. */
+    private static final int MAX_HASHED_LENGTH = 4096;
+
+    /** Returns the {@code application} of a SQL text: a hash that ignores strings, numbers and the lengths of their lists. */
+    public static int hashStatement(String sql) {
+        int hash = 0;
+        boolean isInString = false;
+        for (int index = 0; index < Math.min(sql.length(), MAX_HASHED_LENGTH); index++) {
+            char character = sql.charAt(index);
+            if (character == '\'') {
+                isInString = !isInString;
+            } else if (!isInString && (Character.isLetter(character) || "*(<=>".indexOf(character) >= 0)) {
+                hash = 31 * hash + character;
+            }
+        }
+        return hash;
+    }
+
+    UsageLedger.Account openAccount(UsageLedger ledger) {
+        return ledger.openAccount(user, group.priority(), application);
+    }
 }

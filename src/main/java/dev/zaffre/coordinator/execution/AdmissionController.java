@@ -3,15 +3,18 @@ package dev.zaffre.coordinator.execution;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Workload;
 import dev.zaffre.coordinator.admission.ClassQueues;
+import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
-import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.storage.TableSnapshot;
 import java.time.Duration;
 
 /** Classifies plans as interactive or batch, and assigns them to the queues of their class. Thread-safe. */
 final class AdmissionController {
+    private final QueryClassifier classifier = new QueryClassifier(System::nanoTime);
     private final MemoryShortage memoryShortage;
     private final ClassQueues interactiveQueues;
     private final ClassQueues batchQueues;
@@ -24,17 +27,25 @@ final class AdmissionController {
     }
 
     PlanAdmission admitPlan(QueryPlan plan, TableSnapshot tables, QueryOwner owner, int workerCount) {
-        boolean isInteractive = QuerySize.isSmall(plan, tables, workerCount);
-        ResourceGroup group = owner.group();
-        Workload workload = new Workload(
-                owner.user(),
-                group.name(),
-                group.priority(),
-                group.memoryLimit(),
-                owner.application(),
-                isInteractive,
-                Workload.SYSTEM.interactiveCpuNanos());
-        return new PlanAdmission(
-                owner, workload, isInteractive ? interactiveQueues : batchQueues, memoryShortage, workerCount);
+        long scannedRowCount = 0;
+        for (Fragment fragment : plan.fragments()) {
+            if (fragment.getSource() instanceof PlanNode.Scan scan) {
+                scannedRowCount += tables.countCandidateRows(scan);
+            }
+        }
+        Workload workload = classifier.classifyPlan(owner, scannedRowCount, plan.estimatedRowCount(), workerCount);
+        return new PlanAdmission(this, owner, workload, scannedRowCount, workerCount);
+    }
+
+    ClassQueues getQueues(Workload workload) {
+        return workload.interactive() ? interactiveQueues : batchQueues;
+    }
+
+    QueryClassifier getClassifier() {
+        return classifier;
+    }
+
+    MemoryShortage getMemoryShortage() {
+        return memoryShortage;
     }
 }

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.execution;
 import static dev.zaffre.common.Units.toMillis;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.query.PreparedQuery;
@@ -23,13 +24,6 @@ import org.slf4j.LoggerFactory;
 /** A client's query, from its plan until the workers have released it. It pins the table versions that it reads. */
 final class DistributedQuery implements PreparedQuery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQuery.class);
-
-    /** Part of a query's {@code stats}; {@code releasedAfterMs} is absent until every worker has released it. */
-    record Statistics(
-            double planningMs,
-            int retryCount,
-            double workerCpuMs,
-            @Nullable Double releasedAfterMs) {}
 
     record PinnedPlan(QueryPlan plan, TableSnapshot tables) {}
 
@@ -68,6 +62,11 @@ final class DistributedQuery implements PreparedQuery {
     @Override
     public QueryPlan getPlan() {
         return plan;
+    }
+
+    @Override
+    public Workload getWorkload() {
+        return execution.getWorkload();
     }
 
     @Override

@@ -5,21 +5,32 @@ import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.ClassQueues;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The class of one plan, and the permits for its attempts. */
 final class PlanAdmission {
+    /** Starting and releasing an attempt costs a node about as much as scanning this many rows. */
+    private static final double FIXED_COST_ROW_COUNT = 100_000;
+
+    private final AdmissionController controller;
     private final QueryOwner owner;
     private final Workload workload;
     private final ClassQueues queues;
-    private final MemoryShortage memoryShortage;
+    private final long scannedRowCount;
     private final int workerCount;
+    private final AtomicBoolean isRecorded = new AtomicBoolean();
 
     PlanAdmission(
-            QueryOwner owner, Workload workload, ClassQueues queues, MemoryShortage memoryShortage, int workerCount) {
+            AdmissionController controller,
+            QueryOwner owner,
+            Workload workload,
+            long scannedRowCount,
+            int workerCount) {
+        this.controller = controller;
         this.owner = owner;
         this.workload = workload;
-        this.queues = queues;
-        this.memoryShortage = memoryShortage;
+        this.queues = controller.getQueues(workload);
+        this.scannedRowCount = scannedRowCount;
         this.workerCount = workerCount;
     }
 
@@ -29,13 +40,18 @@ final class PlanAdmission {
 
     /** Throws BUSY if the workers cannot take another plan of this class soon. */
     void checkCapacity() {
-        memoryShortage.checkCapacity(workload.interactive());
-        queues.checkCapacity();
+        controller.getMemoryShortage().checkCapacity(workload.interactive());
+        queues.checkCapacity(owner);
     }
 
     /** Requests the permit to run one attempt. */
     Permit requestPermit() {
-        return queues.requestPermit(owner, 1, workerCount);
+        Permit permit =
+                queues.requestPermit(owner, scannedRowCount + FIXED_COST_ROW_COUNT * (workerCount + 1), workerCount);
+        if (!isRecorded.getAndSet(true)) {
+            controller.getClassifier().recordPlan(owner, scannedRowCount, permit);
+        }
+        return permit;
     }
 
     /** Returns a future that completes when a rejected attempt may be repeated. {@code acceptance} is that retry's outcome. */

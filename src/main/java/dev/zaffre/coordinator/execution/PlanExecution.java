@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.execution;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.cluster.WorkerSession;
@@ -67,6 +68,10 @@ final class PlanExecution {
         int workerCount = services.views().getView(false).getMembers().size();
         admission = services.admission().admitPlan(plan, tables, scope.getOwner(), workerCount);
         isInteractive = admission.getWorkload().interactive();
+    }
+
+    Workload getWorkload() {
+        return admission.getWorkload();
     }
 
     /** Throws BUSY if the workers cannot take another plan of this size soon. */

@@ -79,14 +79,16 @@ final class StatementProducer extends MetadataProducer {
     @Override
     public SchemaResult getSchemaStatement(
             CommandStatementQuery command, CallContext context, FlightDescriptor descriptor) {
-        return describeResult(command.getQuery());
+        return describeResult(command.getQuery(), context);
     }
 
     @Override
     public SchemaResult getSchemaPreparedStatement(
             CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
-        return describeResult(StatementHandles.decodeHandle(command.getPreparedStatementHandle())
-                .text());
+        return describeResult(
+                StatementHandles.decodeHandle(command.getPreparedStatementHandle())
+                        .text(),
+                context);
     }
 
     @Override
@@ -97,7 +99,7 @@ final class StatementProducer extends MetadataProducer {
     @Override
     public void createPreparedStatement(
             ActionCreatePreparedStatementRequest request, CallContext context, StreamListener<Result> listener) {
-        StatementDescription description = describeStatement(request.getQuery());
+        StatementDescription description = describeStatement(request.getQuery(), context);
         ActionCreatePreparedStatementResult result = ActionCreatePreparedStatementResult.newBuilder()
                 .setPreparedStatementHandle(StatementHandles.encodeHandle(new SqlStatement(request.getQuery())))
                 .setDatasetSchema(serializeSchema(FlightSchemas.describeColumns(description.columns())))
@@ -133,20 +135,22 @@ final class StatementProducer extends MetadataProducer {
     private FlightInfo submitQuery(SqlStatement statement, CallContext context, FlightDescriptor descriptor) {
         // An invalid header fails here, before it leaves a query without a reader.
         ResultSender.parseBatchRowCount(context);
-        Query query = awaitResult(registry.submitQuery(CallAuthenticator.getUser(context), statement, false));
+        Query query = awaitResult(
+                registry.submitQuery(CallAuthenticator.getUser(context), /* connection= */ 0, statement, false));
         TicketStatementQuery ticket = TicketStatementQuery.newBuilder()
                 .setStatementHandle(ByteString.copyFromUtf8(query.getId()))
                 .build();
         return generateFlightInfo(ticket, descriptor, FlightSchemas.describeColumns(query.getColumns()));
     }
 
-    private SchemaResult describeResult(String sql) {
+    private SchemaResult describeResult(String sql, CallContext context) {
         return new SchemaResult(
-                FlightSchemas.describeColumns(describeStatement(sql).columns()));
+                FlightSchemas.describeColumns(describeStatement(sql, context).columns()));
     }
 
-    private StatementDescription describeStatement(String sql) {
-        return awaitResult(registry.submitPlanning(() -> catalog.describeStatement(sql)));
+    private StatementDescription describeStatement(String sql, CallContext context) {
+        return awaitResult(
+                registry.submitPlanning(CallAuthenticator.getUser(context), sql, () -> catalog.describeStatement(sql)));
     }
 
     /** Waits for {@code future}, and cancels it if the client cancels the call first. */

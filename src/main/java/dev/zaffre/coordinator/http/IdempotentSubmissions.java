@@ -1,11 +1,14 @@
 package dev.zaffre.coordinator.http;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.http.ApiRequests.Submission;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.transport.codec.RecordCodec;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +19,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class IdempotentSubmissions {
     private record Key(String userName, String idempotencyKey) {}
 
-    private record Entry(Submission submission, CompletableFuture<Query> query) {}
+    /** It has a digest of the submission, whose statement may take megabytes. */
+    private record Entry(HashCode digest, CompletableFuture<Query> query) {}
 
     private final QueryRegistry registry;
     private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
@@ -26,15 +30,16 @@ final class IdempotentSubmissions {
     }
 
     /** Cancelling the future abandons a query without an idempotency key, and leaves any other to a retry. */
-    CompletableFuture<Query> submitQuery(User user, Submission submission) {
+    CompletableFuture<Query> submitQuery(User user, int connection, Submission submission) {
         if (submission.idempotencyKey() == null) {
-            return startQuery(user, submission);
+            return startQuery(user, connection, submission);
         }
         Key key = new Key(user.name(), submission.idempotencyKey());
+        HashCode digest = computeDigest(submission);
         AtomicBoolean isNew = new AtomicBoolean();
         Entry entry = entries.computeIfAbsent(key, _ -> {
             isNew.set(true);
-            return new Entry(submission, startQuery(user, submission));
+            return new Entry(digest, startQuery(user, connection, submission));
         });
         if (isNew.get()) {
             entry.query().whenComplete((query, failure) -> {
@@ -44,8 +49,7 @@ final class IdempotentSubmissions {
                     entries.remove(key, entry);
                 }
             });
-        } else if (!entry.submission().statement().equals(submission.statement())
-                || entry.submission().retain() != submission.retain()) {
+        } else if (!entry.digest().equals(digest)) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
                     ApiRequests.IDEMPOTENCY_KEY_HEADER + " belongs to a query with other sql, parameters or retain");
@@ -53,7 +57,15 @@ final class IdempotentSubmissions {
         return entry.query().copy();
     }
 
-    private CompletableFuture<Query> startQuery(User user, Submission submission) {
-        return registry.submitQuery(user, submission.statement(), submission.retain());
+    private static HashCode computeDigest(Submission submission) {
+        return Hashing.sha256()
+                .newHasher()
+                .putBytes(RecordCodec.encodeValue(submission.statement()))
+                .putBoolean(submission.retain())
+                .hash();
+    }
+
+    private CompletableFuture<Query> startQuery(User user, int connection, Submission submission) {
+        return registry.submitQuery(user, connection, submission.statement(), submission.retain());
     }
 }

@@ -119,7 +119,7 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
 
     private void submitQuery(User user, Submission submission, HttpVersion version, Channel channel) {
         awaitResult(
-                submissions.submitQuery(user, submission),
+                submissions.submitQuery(user, channel.hashCode(), submission),
                 channel,
                 query -> awaitFirstPage(query, submission, version, channel),
                 failure -> channel.writeAndFlush(HttpResponses.createError(failure)));

@@ -1,12 +1,23 @@
 package dev.zaffre.coordinator.query;
 
+import dev.zaffre.common.Workload;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The execution of one planned query. Thread-safe; no method blocks. */
 public interface PreparedQuery {
+    /** {@code releasedAfterMs} counts from {@link QueryEngine#prepare}, and is absent until every worker has released the query. */
+    record Statistics(
+            double planningMs,
+            int retryCount,
+            double workerCpuMs,
+            @Nullable Double releasedAfterMs) {}
+
     QueryPlan getPlan();
+
+    Workload getWorkload();
 
     /** Throws BUSY if the workers have no memory for this query. It is called once, before admission. */
     void checkCapacity();
@@ -18,17 +29,13 @@ public interface PreparedQuery {
     void start(String queryId, ResultWriter writer);
 
     /**
-     * Stops the execution and releases everything. It is idempotent, and is called for every prepared query sooner or
-     * later: on refusal, failure, timeout, expiry or deletion, also before {@link #start} and after the result ended.
+     * Stops the execution and releases everything. It is idempotent, and is called unless the workers have released
+     * the query: on refusal, failure, timeout, expiry or deletion, also before {@link #start} and after the result ended.
      * It may be called from within {@link ResultWriter#fail} or {@link ResultWriter#append}.
      */
     void cancel();
 
-    /**
-     * Returns a record or map whose JSON properties are merged into the query's {@code stats}. A property whose name ends
-     * with {@code _after_ms} counts from the start of {@link QueryEngine#prepare}; the registry adds the time before it.
-     */
-    Object getStatistics();
+    Statistics getStatistics();
 
     /** Asks the workers how far the query is. After its end, it returns what they reported last. */
     CompletableFuture<QueryProgress> fetchProgress();

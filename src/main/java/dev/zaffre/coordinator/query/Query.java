@@ -3,13 +3,13 @@ package dev.zaffre.coordinator.query;
 import static dev.zaffre.common.Units.toMillis;
 import static dev.zaffre.common.UserText.truncateText;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.FairQuota.Reservation;
+import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanOutline;
 import dev.zaffre.spool.Page;
@@ -21,7 +21,6 @@ import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.transport.http.HttpResponses.ErrorDetail;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,17 +35,28 @@ public final class Query {
     private static final int MAX_SQL_LENGTH = 10_000;
     private static final int MAX_SUMMARY_SQL_LENGTH = 200;
     private static final long NOT_ENDED = -1;
+    /** Most queries are deleted sooner than this after their end, and then need no summary of their plan. */
+    private static final long PLAN_RETENTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Who submitted what and when, and when a planning thread took it. */
-    record Submission(User owner, SqlStatement statement, boolean retainsRows, long submitNanos, long planningNanos) {}
+    record Submission(
+            User owner,
+            QueryOwner resourceOwner,
+            SqlStatement statement,
+            boolean retainsRows,
+            long submitNanos,
+            long planningNanos) {}
 
     private final String id;
     private final User owner;
+    private final QueryOwner resourceOwner;
+    private final List<Column> columns;
     private final String sql;
     private final boolean retainsRows;
     private final long submitNanos;
     private final long queuedNanos;
-    private final PreparedQuery execution;
+    private final ExecutionHandle execution;
+    private final Reservation openQuery;
     private final SpooledResult result;
     private final ProgressSampler progress;
     private final AtomicInteger waitingFetchCount = new AtomicInteger();
@@ -55,10 +65,20 @@ public final class Query {
     private final AtomicLong executionNanos = new AtomicLong(NOT_ENDED);
 
     private volatile long lastActivityNanos = System.nanoTime();
+    private volatile long startNanos;
     private volatile boolean isStarted;
+    /** Confined to the thread that calls {@link #discardFinishedPlan}. */
+    private boolean isPlanDiscarded;
+
     private volatile boolean wasSpooled;
 
-    Query(String id, Submission submission, PreparedQuery execution, SpooledResult result) {
+    Query(
+            String id,
+            Submission submission,
+            ExecutionHandle execution,
+            Reservation openQuery,
+            List<Column> columns,
+            SpooledResult result) {
         this.id = id;
         this.owner = submission.owner();
         this.sql = truncateText(submission.statement().text(), MAX_SQL_LENGTH);
@@ -66,8 +86,11 @@ public final class Query {
         this.submitNanos = submission.submitNanos();
         this.queuedNanos = submission.planningNanos() - submitNanos;
         this.execution = execution;
+        this.resourceOwner = submission.resourceOwner();
+        this.openQuery = openQuery;
+        this.columns = columns;
         this.result = result;
-        this.progress = new ProgressSampler(execution::fetchProgress);
+        this.progress = execution.getProgress();
         result.whenSpooled().thenRun(() -> recordEnd(null));
         result.whenFailed().thenAccept(this::releaseResources);
     }
@@ -80,6 +103,10 @@ public final class Query {
         return owner;
     }
 
+    public QueryOwner getResourceOwner() {
+        return resourceOwner;
+    }
+
     /** Returns the text of the statement, which is truncated if it is very long. */
     public String getSql() {
         return sql;
@@ -90,7 +117,7 @@ public final class Query {
     }
 
     public List<Column> getColumns() {
-        return execution.getPlan().columns();
+        return columns;
     }
 
     public QueryState getState() {
@@ -163,10 +190,7 @@ public final class Query {
 
     /** Returns the plan that runs, with recent statistics. */
     public CompletableFuture<PlanOutline> fetchOutline() {
-        return progress.refreshProgress(/* hasEnded= */ executionNanos.get() != NOT_ENDED)
-                .thenApply(_ -> PlanOutline.create(
-                        execution.getPlan().getExecutedPlan(),
-                        progress.getLatest().statisticsByPlan()));
+        return execution.fetchOutline(/* hasEnded= */ executionNanos.get() != NOT_ENDED);
     }
 
     public QuerySummary createSummary() {
@@ -192,25 +216,31 @@ public final class Query {
         QueryProgress latest = progress.getLatest();
         boolean hasSplitCounts = state == QueryState.RUNNING && latest.totalSplitCount() > 0;
         double elapsedMillis = getElapsedMillis();
-        ObjectNode stats = Json.TEXT.valueToTree(execution.getStatistics());
-        for (Map.Entry<String, JsonNode> property : stats.properties()) {
-            if (property.getKey().endsWith("_after_ms") && property.getValue().isNumber()) {
-                long nanos = Math.round(property.getValue().asDouble() * 1e6) + queuedNanos;
-                property.setValue(stats.numberNode(toMillis(nanos)));
-            }
-        }
-        stats.put("queued_ms", toMillis(queuedNanos))
-                .put("elapsed_ms", elapsedMillis)
-                .put("spooled_after_ms", wasSpooled ? Double.valueOf(elapsedMillis) : null)
-                .put("result_bytes", status.byteCount())
-                .put("spool_bytes", status.usedBytes())
-                .put("progress", computeFraction(state, latest))
-                .put("completed_splits", hasSplitCounts ? Long.valueOf(latest.completedSplitCount()) : null)
-                .put("total_splits", hasSplitCounts ? Long.valueOf(latest.totalSplitCount()) : null);
+        PreparedQuery.Statistics statistics = execution.getStatistics();
+        Double releasedMillis = statistics.releasedAfterMs();
+        QueryStatus.Stats stats = new QueryStatus.Stats(
+                statistics.planningMs(),
+                statistics.retryCount(),
+                statistics.workerCpuMs(),
+                releasedMillis == null ? null : toMillis(Math.round(releasedMillis * 1e6) + queuedNanos),
+                toMillis(queuedNanos),
+                elapsedMillis,
+                wasSpooled ? elapsedMillis : null,
+                status.byteCount(),
+                status.usedBytes(),
+                computeFraction(state, latest),
+                hasSplitCounts ? latest.completedSplitCount() : null,
+                hasSplitCounts ? latest.totalSplitCount() : null);
         return new QueryStatus(id, state, status.rowCount(), describeFailure(status), stats);
     }
 
+    /** Returns a future that completes when the query is spooled or has failed. */
+    CompletableFuture<?> whenEnded() {
+        return CompletableFuture.anyOf(result.whenSpooled(), result.whenFailed());
+    }
+
     void startExecution() {
+        startNanos = System.nanoTime();
         isStarted = true;
         try {
             execution.start(id, result);
@@ -219,20 +249,45 @@ public final class Query {
         }
     }
 
-    void abortQuery(ZaffreException cause) {
+    /** Frees everything that the query holds. */
+    void closeQuery(ZaffreException cause) {
         result.abortResult(cause);
+        execution.releaseHeap();
+        openQuery.close();
     }
 
-    void enforceTimeout(Duration timeout) {
-        if (executionNanos.get() == NOT_ENDED && System.nanoTime() - submitNanos > timeout.toNanos()) {
-            result.abortUnlessSpooled(new ZaffreException(
-                    ErrorCode.QUERY_TIMEOUT,
-                    "The query was not spooled within query.timeout=" + timeout.toMillis() + "ms"));
+    void enforceTimeouts(Duration timeout) {
+        if (executionNanos.get() != NOT_ENDED) {
+            return;
+        }
+        ResourceGroup group = resourceOwner.group();
+        if (System.nanoTime() - submitNanos > timeout.toNanos()) {
+            failWithTimeout("query.timeout=" + timeout.toMillis() + "ms");
+        } else if (isStarted
+                && System.nanoTime() - startNanos > group.maxRunTime().toNanos()) {
+            failWithTimeout("max_run_time=" + group.maxRunTime().toMillis() + "ms of resource group " + group.name());
+        }
+    }
+
+    /** Frees the plan, if the query ended a while ago and its workers have released it. */
+    void discardFinishedPlan() {
+        long elapsedNanos = executionNanos.get();
+        if (!isPlanDiscarded
+                && elapsedNanos != NOT_ENDED
+                && System.nanoTime() - submitNanos - elapsedNanos > PLAN_RETENTION_NANOS
+                && execution.getStatistics().releasedAfterMs() != null) {
+            isPlanDiscarded = true;
+            execution.discardPlan(sql.length() + columns.toString().length());
         }
     }
 
     boolean isIdleFor(Duration duration) {
         return waitingFetchCount.get() == 0 && System.nanoTime() - lastActivityNanos > duration.toNanos();
+    }
+
+    private void failWithTimeout(String limit) {
+        result.abortUnlessSpooled(
+                new ZaffreException(ErrorCode.QUERY_TIMEOUT, "The query was not spooled within " + limit));
     }
 
     private double getElapsedMillis() {

@@ -2,11 +2,9 @@ package dev.zaffre.coordinator.query;
 
 import static dev.zaffre.common.UserText.quoteText;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,15 +19,17 @@ final class QueryLog {
     /** {@code state} is that at the end of the execution; the client may have deleted the query since. */
     static void logQuery(
             QueryState state, QueryStatus status, User user, String sql, @Nullable ZaffreException failure) {
-        JsonNode stats = status.stats();
+        QueryStatus.Stats stats = status.stats();
         StringBuilder line = new StringBuilder("query=")
                 .append(status.queryId(), 0, 8)
                 .append(" user=" + user.name())
                 .append(" state=" + state)
-                .append(" rows=" + status.rowCount());
-        for (String name : List.of("result_bytes", "queued_ms", "planning_ms", "elapsed_ms", "retry_count")) {
-            line.append(' ').append(name).append('=').append(stats.path(name).asText());
-        }
+                .append(" rows=" + status.rowCount())
+                .append(" result_bytes=" + stats.resultBytes())
+                .append(" queued_ms=" + stats.queuedMs())
+                .append(" planning_ms=" + stats.planningMs())
+                .append(" elapsed_ms=" + stats.elapsedMs())
+                .append(" retry_count=" + stats.retryCount());
         if (failure != null) {
             line.append(" error=" + failure.getCode() + " message=" + quoteText(failure.getMessage(), MAX_TEXT_LENGTH));
         }

@@ -6,40 +6,40 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.Timers;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.ConcurrencyLimits;
+import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 import dev.zaffre.coordinator.admission.QueryOwner;
-import dev.zaffre.coordinator.admission.ResourceGroup;
+import dev.zaffre.coordinator.admission.ResourceGroups;
 import dev.zaffre.coordinator.query.Query.Submission;
+import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
 import dev.zaffre.sql.SqlStatement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /** Plans and admits queries, finds them by id, and ends them on request or by timeout. Thread-safe. */
 public final class QueryRegistry implements AutoCloseable {
-    private static final int MAX_UNPLANNED_QUERY_COUNT = 4096;
     private static final int MAX_CLOSED_QUERY_COUNT = 10_000;
-    /** The SQL parser recurses once for each operator of a chain, which may have 10,000. */
-    private static final long PLANNER_STACK_BYTES = 16 << 20;
+    /** The heap of a submission that waits for the planner, apart from its statement. */
+    private static final long SUBMISSION_HEAP_BYTES = 4 << 10;
 
     private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
     /** A frame typically has half the bytes of its rows. */
@@ -51,8 +51,10 @@ public final class QueryRegistry implements AutoCloseable {
     private final Spool spool;
     private final Duration idleTimeout;
     private final Duration timeout;
-    private final int maxOpenCount;
-    private final ExecutorService planningExecutor;
+    private final ResourceGroups groups;
+    private final QueryQuotas quotas;
+    private final ConcurrencyLimits concurrencyLimits;
+    private final PlanningScheduler planningScheduler;
     private final ScheduledExecutorService timer;
     private final LongAdder admittedCount;
     private final LongAdder refusedCount;
@@ -71,20 +73,10 @@ public final class QueryRegistry implements AutoCloseable {
         this.spool = spool;
         idleTimeout = configuration.get(QuerySettings.IDLE_TIMEOUT);
         timeout = configuration.get(QuerySettings.TIMEOUT);
-        maxOpenCount = configuration.get(QuerySettings.MAX_OPEN_COUNT);
-        // With a single thread, one slow plan would hold up all the others.
-        int threadCount = Math.clamp(configuration.get(NodeSettings.CPU_COUNT), 2, 16);
-        planningExecutor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_UNPLANNED_QUERY_COUNT),
-                Thread.ofPlatform()
-                        .name("planner-", 0)
-                        .stackSize(PLANNER_STACK_BYTES)
-                        .daemon()
-                        .factory());
+        groups = new ResourceGroups(configuration);
+        quotas = new QueryQuotas(configuration, metrics);
+        concurrencyLimits = new ConcurrencyLimits(configuration.get(SchedulingSettings.MAX_QUEUE_WAIT), timeout);
+        planningScheduler = new PlanningScheduler(configuration.get(NodeSettings.CPU_COUNT));
         timer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("query-timer").daemon().factory());
         admittedCount = metrics.registerCounter("zaffre_queries_admitted_total", "Queries that were admitted.");
@@ -94,21 +86,34 @@ public final class QueryRegistry implements AutoCloseable {
         Timers.scheduleRepeatedly(timer, TIMEOUT_CHECK_INTERVAL, this::enforceTimeouts);
     }
 
-    /** Plans, admits and starts a query on a planning thread. Cancelling the future abandons the query. */
-    public CompletableFuture<Query> submitQuery(User user, SqlStatement statement, boolean retainsRows) {
+    /**
+     * Plans, admits and starts a query on a planning thread. Cancelling the future abandons the query.
+     *
+     * @param connection a hash of the client's connection
+     */
+    public CompletableFuture<Query> submitQuery(
+            User user, int connection, SqlStatement statement, boolean retainsRows) {
         long submitNanos = System.nanoTime();
+        QueryOwner owner = createOwner(user, connection, statement.text());
         CompletableFuture<Query> future = new CompletableFuture<>();
         schedulePlanning(
+                owner,
+                statement,
                 () -> processSubmission(
-                        new Submission(user, statement, retainsRows, submitNanos, System.nanoTime()), future),
+                        new Submission(user, owner, statement, retainsRows, submitNanos, System.nanoTime()), future),
                 future);
         return future;
     }
 
-    /** Runs {@code planning}, which starts no query, on a planning thread. */
-    public <T> CompletableFuture<T> submitPlanning(Supplier<T> planning) {
+    /** Runs {@code planning} of {@code sql}, which starts no query, on a planning thread. */
+    public <T> CompletableFuture<T> submitPlanning(User user, String sql, Supplier<T> planning) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        return future.completeAsync(planning, task -> schedulePlanning(task, future));
+        return future.completeAsync(
+                planning, task -> schedulePlanning(createOwner(user, 0, sql), new SqlStatement(sql), task, future));
+    }
+
+    public QueryOwner createOwner(User user, int connection, String sql) {
+        return new QueryOwner(user.name(), groups.getGroup(user.name()), QueryOwner.hashStatement(sql), connection);
     }
 
     /**
@@ -166,7 +171,7 @@ public final class QueryRegistry implements AutoCloseable {
             }
             return;
         }
-        query.abortQuery(createCancellationError());
+        query.closeQuery(createCancellationError());
         deletedQueriesById.put(queryId, new DeletedQuery(query.getOwner(), query.getStatus()));
         openQueries.remove(queryId);
     }
@@ -184,9 +189,9 @@ public final class QueryRegistry implements AutoCloseable {
     @Override
     public void close() {
         timer.close();
-        planningExecutor.close();
+        planningScheduler.close();
         ZaffreException cause = new CoordinatorStoppedException();
-        openQueries.values().forEach(query -> query.abortQuery(cause));
+        openQueries.values().forEach(query -> query.closeQuery(cause));
     }
 
     private Optional<QueryStatus> findDeletedStatus(User user, String queryId) {
@@ -195,13 +200,22 @@ public final class QueryRegistry implements AutoCloseable {
                 .map(DeletedQuery::status);
     }
 
-    private void schedulePlanning(Runnable task, CompletableFuture<?> future) {
+    private void schedulePlanning(
+            QueryOwner owner, SqlStatement statement, Runnable task, CompletableFuture<?> future) {
+        long length = statement.computeLength();
         try {
-            planningExecutor.execute(task);
-        } catch (RejectedExecutionException e) {
-            refuseSubmission(
-                    future,
-                    new ZaffreException(ErrorCode.BUSY, MAX_UNPLANNED_QUERY_COUNT + " queries wait to be planned", e));
+            Reservation heap = quotas.reserveHeap(
+                    owner,
+                    length <= PlanningScheduler.MAX_SHORT_LENGTH,
+                    SUBMISSION_HEAP_BYTES + statement.estimateHeapBytes());
+            planningScheduler.schedulePlanning(owner, length, () -> {
+                heap.close();
+                task.run();
+            });
+        } catch (ZaffreException e) {
+            refuseSubmission(future, e);
+        } catch (RejectedExecutionException _) {
+            refuseSubmission(future, createShutdownError());
         }
     }
 
@@ -211,9 +225,7 @@ public final class QueryRegistry implements AutoCloseable {
         }
         Query query;
         try {
-            PreparedQuery execution = engine.prepare(
-                    submission.statement(), new QueryOwner(submission.owner().name(), ResourceGroup.DEFAULT, 0, 0));
-            query = new Query(UUID.randomUUID().toString(), submission, execution, admitResult(execution));
+            query = admitQuery(submission);
         } catch (RuntimeException | Error e) {
             refuseSubmission(future, ZaffreException.from(e));
             return;
@@ -221,28 +233,45 @@ public final class QueryRegistry implements AutoCloseable {
         openQueries.put(query.getId(), query);
         admittedCount.increment();
         if (future.complete(query)) {
-            query.startExecution();
+            concurrencyLimits.scheduleQuery(submission.resourceOwner(), query::startExecution, query.whenEnded());
         } else {
             deleteQuery(query.getOwner(), query.getId());
         }
     }
 
-    private SpooledResult admitResult(PreparedQuery execution) {
+    /** Plans the query and acquires all its resources, or none. */
+    private Query admitQuery(Submission submission) {
+        QueryOwner owner = submission.resourceOwner();
+        PreparedQuery execution = engine.prepare(submission.statement(), owner);
+        List<Runnable> rollbackActions = new ArrayList<>(List.of(execution::cancel));
         try {
             if (isShuttingDown) {
-                throw new ZaffreException(ErrorCode.BUSY, "The coordinator is shutting down");
+                throw createShutdownError();
             }
-            if (openQueries.size() >= maxOpenCount) {
-                throw new ZaffreException(
-                        ErrorCode.BUSY,
-                        "query.max_open_count=" + maxOpenCount + " queries are open; delete finished ones");
-            }
-            execution.checkCapacity();
             QueryPlan plan = execution.getPlan();
+            Workload workload = execution.getWorkload();
+            Reservation openQuery = quotas.reserveOpenQuery(owner, workload.interactive());
+            rollbackActions.add(openQuery::close);
+            concurrencyLimits.checkCapacity(owner);
+            execution.checkCapacity();
+            Reservation heap = quotas.reserveHeap(
+                    owner, workload.interactive(), ExecutionHandle.estimateHeapBytes(submission.statement(), plan));
+            rollbackActions.add(heap::close);
             long expectedBytes = (long) (ENCODED_SIZE_RATIO * plan.estimatedRowCount() * plan.estimatedRowSize());
-            return spool.admitResult(plan.columns().stream().map(Column::type).toList(), Math.max(0, expectedBytes));
-        } catch (RuntimeException e) {
-            execution.cancel();
+            SpooledResult result = spool.admitResult(
+                    plan.columns().stream().map(Column::type).toList(),
+                    Math.max(0, expectedBytes),
+                    workload,
+                    owner.group().spoolLimit());
+            return new Query(
+                    UUID.randomUUID().toString(),
+                    submission,
+                    new ExecutionHandle(execution, heap),
+                    openQuery,
+                    plan.columns(),
+                    result);
+        } catch (RuntimeException | Error e) {
+            rollbackActions.forEach(Runnable::run);
             throw e;
         }
     }
@@ -256,7 +285,8 @@ public final class QueryRegistry implements AutoCloseable {
 
     private void enforceTimeouts() {
         for (Query query : openQueries.values()) {
-            query.enforceTimeout(timeout);
+            query.enforceTimeouts(timeout);
+            query.discardFinishedPlan();
             if (query.isIdleFor(idleTimeout)) {
                 expireQuery(query);
             }
@@ -269,12 +299,16 @@ public final class QueryRegistry implements AutoCloseable {
     private void expireQuery(Query query) {
         expiredOwnersById.put(query.getId(), query.getOwner());
         openQueries.remove(query.getId());
-        query.abortQuery(createExpiryError());
+        query.closeQuery(createExpiryError());
     }
 
     private ZaffreException createExpiryError() {
         return new ZaffreException(
                 ErrorCode.QUERY_EXPIRED, "The query expired after query.idle_timeout=" + idleTimeout.toMillis() + "ms");
+    }
+
+    private static ZaffreException createShutdownError() {
+        return new ZaffreException(ErrorCode.BUSY, "The coordinator is shutting down");
     }
 
     private static ZaffreException createCancellationError() {

@@ -2,8 +2,10 @@ package dev.zaffre.coordinator.query;
 
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.Setting;
+import dev.zaffre.common.Units;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The settings of a query's client-facing life. */
 public final class QuerySettings {
@@ -17,7 +19,12 @@ public final class QuerySettings {
             1,
             Integer.MAX_VALUE,
             configuration -> Math.clamp(configuration.get(NodeSettings.MEMORY) >> 18, 4096, 1 << 20));
-    public static final List<Setting<?>> ALL = List.of(IDLE_TIMEOUT, TIMEOUT, MAX_OPEN_COUNT);
+    public static final Setting<OptionalLong> HEAP_LIMIT = new Setting<>(
+            "query.heap_limit",
+            "Java heap for the statements and plans of a coordinator's queries; more are BUSY. Default: a third of the heap.",
+            text -> OptionalLong.of(Units.parseSize(text)),
+            _ -> OptionalLong.empty());
+    public static final List<Setting<?>> ALL = List.of(IDLE_TIMEOUT, TIMEOUT, MAX_OPEN_COUNT, HEAP_LIMIT);
 
     private QuerySettings() {}
 }

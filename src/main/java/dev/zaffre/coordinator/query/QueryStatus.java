@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.query;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.transport.http.HttpResponses.ErrorDetail;
 import org.jspecify.annotations.Nullable;
 
@@ -10,4 +9,19 @@ public record QueryStatus(
         QueryState state,
         long rowCount,
         @Nullable ErrorDetail error,
-        JsonNode stats) {}
+        Stats stats) {
+    /** The {@code stats} that docs/api.md describes. */
+    public record Stats(
+            double planningMs,
+            int retryCount,
+            double workerCpuMs,
+            @Nullable Double releasedAfterMs,
+            double queuedMs,
+            double elapsedMs,
+            @Nullable Double spooledAfterMs,
+            long resultBytes,
+            long spoolBytes,
+            @Nullable Double progress,
+            @Nullable Long completedSplits,
+            @Nullable Long totalSplits) {}
+}

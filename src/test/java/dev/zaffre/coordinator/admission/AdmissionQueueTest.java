@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.admission;
 
+import static dev.zaffre.coordinator.admission.Owners.createOwner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,16 +9,19 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionQueueTest {
+    private static final QueryOwner ANN = createOwner("ann", 1);
+
+    private final AdmissionQueue queue = new AdmissionQueue(Duration.ofHours(1));
+
     @Test
     void permitsOfOneOwnerAreGrantedInOrderAndWithdrawnOnesAreSkipped() {
-        AdmissionQueue queue = new AdmissionQueue(Duration.ofHours(1));
-        List<Permit> permits = Stream.generate(() -> queue.requestPermit(QueryOwner.SYSTEM, 1, 2))
-                .limit(5)
-                .toList();
+        queue.setLimits(2, 4);
+        List<Permit> permits = requestPermits(ANN, 5);
         assertThat(permits).map(AdmissionQueueTest::isGranted).containsExactly(true, true, false, false, false);
 
         permits.get(2).close();
@@ -27,27 +31,64 @@ class AdmissionQueueTest {
     }
 
     @Test
-    void aPermitThatIsNeverReleasedTimesOut() {
-        AdmissionQueue queue = new AdmissionQueue(Duration.ofMillis(10));
-        queue.requestPermit(QueryOwner.SYSTEM, 1, 1);
+    void aBacklogDelaysNeitherOtherUsersNorOtherApplications() {
+        queue.setLimits(4, 8);
+        List<Permit> backlog = requestPermits(ANN, 2000);
 
-        assertThat(queue.requestPermit(QueryOwner.SYSTEM, 1, 1).whenGranted()).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(queue.requestPermit(createOwner("bob", 1), 1000).whenGranted())
+                .isCompleted();
+        assertThat(queue.requestPermit(createOwner("ann", 2), 1000).whenGranted())
+                .isCompleted();
+        assertThat(backlog).filteredOn(AdmissionQueueTest::isGranted).hasSize(4);
     }
 
     @Test
-    void newQueriesAreRefusedOnlyWhileAnAdmittedOneWaitsTooLong() {
-        ClassQueues queues = new ClassQueues(1, Duration.ZERO);
-        Permit first = queues.requestPermit(QueryOwner.SYSTEM, 1, 1_000);
-        assertThatCode(queues::checkCapacity).doesNotThrowAnyException();
+    void manyApplicationsStayWithinTheHardLimit() {
+        queue.setLimits(4, 8);
 
-        Permit second = queues.requestPermit(QueryOwner.SYSTEM, 1, 1_000);
-        assertThatThrownBy(queues::checkCapacity)
+        assertThat(IntStream.range(0, 100).mapToObj(index -> queue.requestPermit(createOwner("ann", index), 1)))
+                .filteredOn(AdmissionQueueTest::isGranted)
+                .hasSizeBetween(4, 7);
+        assertThat(queue.requestPermit(createOwner("bob", 1), 1).whenGranted()).isCompleted();
+    }
+
+    @Test
+    void aPermitThatIsNeverReleasedTimesOut() {
+        AdmissionQueue expiringQueue = new AdmissionQueue(Duration.ofMillis(10));
+        expiringQueue.setLimits(1, 1);
+        expiringQueue.requestPermit(ANN, 1);
+
+        assertThat(expiringQueue.requestPermit(ANN, 1).whenGranted()).succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void onlyTheOwnerOfAnOldBacklogIsRefused() {
+        ClassQueues queues = new ClassQueues(1, Duration.ZERO);
+        Permit first = queues.requestPermit(ANN, 1, 1_000);
+        assertThatCode(() -> queues.checkCapacity(ANN)).doesNotThrowAnyException();
+
+        Permit second = queues.requestPermit(ANN, 1, 1_000);
+        assertThatThrownBy(() -> queues.checkCapacity(ANN))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.BUSY)
                 .hasMessageContaining("coordinator.max_queue_wait");
+        assertThatCode(() -> queues.checkCapacity(createOwner("bob", 1))).doesNotThrowAnyException();
+        assertThatCode(() -> queues.checkCapacity(createOwner("ann", 2))).doesNotThrowAnyException();
 
         first.close();
         assertThat(second.whenGranted()).isCompleted();
-        assertThatCode(queues::checkCapacity).doesNotThrowAnyException();
+        assertThatCode(() -> queues.checkCapacity(ANN)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aBacklogOfManyUsersAppliesToANewUser() {
+        queue.setLimits(1, 1);
+        IntStream.range(0, 10).forEach(index -> requestPermits(createOwner("user" + index, 1), 1));
+
+        assertThat(queue.estimateWait(ANN)).isPositive();
+    }
+
+    private List<Permit> requestPermits(QueryOwner owner, int count) {
+        return Stream.generate(() -> queue.requestPermit(owner, 1)).limit(count).toList();
     }
 
     private static boolean isGranted(Permit permit) {

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.http;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
@@ -88,7 +89,12 @@ final class FakeQuery implements PreparedQuery {
     }
 
     @Override
-    public Object getStatistics() {
-        return Map.of("released_after_ms", 7);
+    public Workload getWorkload() {
+        return Workload.SYSTEM;
+    }
+
+    @Override
+    public Statistics getStatistics() {
+        return new Statistics(1, 0, 2, 7.0);
     }
 }

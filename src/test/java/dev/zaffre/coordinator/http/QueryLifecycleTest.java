@@ -155,7 +155,7 @@ class QueryLifecycleTest {
         awaitedQuery.getWriter();
         FakeQuery abandonedQuery = FakeQuery.createProducing(1000);
         String queryId = api.submitQuery(abandonedQuery);
-        assertThat(abandonedQuery.cancellation).succeedsWithin(TIMEOUT);
+        Polling.waitUntil("one query has expired", () -> api.readMetric("zaffre_open_queries") == 1);
         api.fetchPage(queryId, 0, 1).assertError(ErrorCode.QUERY_EXPIRED);
         api.send("GET", "/" + queryId, "").assertError(ErrorCode.QUERY_EXPIRED);
         awaitedQuery.getWriter().finish();

@@ -1,0 +1,51 @@
+package dev.zaffre.coordinator.admission;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
+import dev.zaffre.coordinator.scheduling.SchedulingSettings;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Enforces {@code max_running_queries} for the users whose group sets it. Thread-safe. */
+public final class ConcurrencyLimits {
+    private final Map<String, AdmissionQueue> queuesByUser = new ConcurrentHashMap<>();
+    private final Duration maxWait;
+    private final Duration queryTimeout;
+
+    public ConcurrencyLimits(Duration maxWait, Duration queryTimeout) {
+        this.maxWait = maxWait;
+        this.queryTimeout = queryTimeout;
+    }
+
+    /** Throws BUSY while a query of the user has been queued for longer than {@code maxWait}. */
+    public void checkCapacity(QueryOwner owner) {
+        AdmissionQueue queue = queuesByUser.get(owner.user());
+        if (queue != null && queue.estimateWait(owner).compareTo(maxWait) > 0) {
+            throw new ZaffreException(
+                    ErrorCode.BUSY,
+                    "Queries of user %s have waited longer than %s for max_running_queries=%d of resource group %s"
+                            .formatted(
+                                    owner.user(),
+                                    SchedulingSettings.MAX_QUEUE_WAIT.key(),
+                                    owner.group().maxRunningQueries(),
+                                    owner.group().name()));
+        }
+    }
+
+    /** Runs {@code start} when the user may run another query, which counts until {@code end} completes. */
+    public void scheduleQuery(QueryOwner owner, Runnable start, CompletableFuture<?> end) {
+        int limit = owner.group().maxRunningQueries();
+        if (limit == Integer.MAX_VALUE) {
+            start.run();
+            return;
+        }
+        AdmissionQueue queue = queuesByUser.computeIfAbsent(owner.user(), _ -> new AdmissionQueue(queryTimeout));
+        queue.setLimits(limit, limit);
+        Permit permit = queue.requestPermit(owner, 1);
+        var _ = end.thenRun(permit::close);
+        var _ = permit.whenGranted().thenRun(start);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.zaffre.coordinator.query;
+
+import dev.zaffre.coordinator.admission.FairQuota.Reservation;
+import dev.zaffre.coordinator.query.PreparedQuery.Statistics;
+import dev.zaffre.plan.PlanOutline;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.spool.ResultWriter;
+import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.transport.codec.RecordCodec;
+import java.util.concurrent.CompletableFuture;
+
+/** A query's execution, and the heap that it is charged. Once the workers have released it, only a summary stays. Thread-safe. */
+final class ExecutionHandle {
+    private static final long ACTIVE_BASE_BYTES = 16 << 10;
+    private static final long RELEASED_BASE_BYTES = 3 << 10;
+    /** The heap of a plan's objects for each byte of its encoding. */
+    private static final long PLAN_EXPANSION_RATIO = 8;
+
+    private sealed interface State {}
+
+    private record Active(PreparedQuery execution) implements State {}
+
+    private record Released(Statistics statistics, PlanOutline outline) implements State {}
+
+    private final Reservation heap;
+    private final ProgressSampler progress = new ProgressSampler(this::fetchProgress);
+    private volatile State state;
+
+    ExecutionHandle(PreparedQuery execution, Reservation heap) {
+        this.heap = heap;
+        state = new Active(execution);
+    }
+
+    /** Returns the heap to reserve for an execution of {@code plan}. */
+    static long estimateHeapBytes(SqlStatement statement, QueryPlan plan) {
+        return ACTIVE_BASE_BYTES
+                + statement.estimateHeapBytes()
+                + PLAN_EXPANSION_RATIO * RecordCodec.encodeValue(plan).length;
+    }
+
+    void start(String queryId, ResultWriter writer) {
+        if (state instanceof Active(PreparedQuery execution)) {
+            execution.start(queryId, writer);
+        }
+    }
+
+    void cancel() {
+        if (state instanceof Active(PreparedQuery execution)) {
+            execution.cancel();
+        }
+    }
+
+    ProgressSampler getProgress() {
+        return progress;
+    }
+
+    Statistics getStatistics() {
+        return switch (state) {
+            case Active active -> active.execution().getStatistics();
+            case Released released -> released.statistics();
+        };
+    }
+
+    CompletableFuture<PlanOutline> fetchOutline(boolean hasEnded) {
+        return switch (state) {
+            case Active active ->
+                progress.refreshProgress(hasEnded)
+                        .thenApply(_ -> PlanOutline.create(
+                                active.execution().getPlan().getExecutedPlan(),
+                                progress.getLatest().statisticsByPlan()));
+            case Released released -> CompletableFuture.completedFuture(released.outline());
+        };
+    }
+
+    /** Replaces an execution that the workers have released by its summary. The query keeps {@code textLength} characters. */
+    void discardPlan(int textLength) {
+        var _ = fetchOutline(/* hasEnded= */ true).thenAccept(fullOutline -> {
+            PlanOutline outline = fullOutline.truncateDescriptions();
+            state = new Released(getStatistics(), outline);
+            heap.tryResize(RELEASED_BASE_BYTES
+                    + 2L * (textLength + outline.formatText().length()));
+        });
+    }
+
+    void releaseHeap() {
+        heap.close();
+    }
+
+    private CompletableFuture<QueryProgress> fetchProgress() {
+        return state instanceof Active(PreparedQuery execution)
+                ? execution.fetchProgress()
+                : CompletableFuture.completedFuture(progress.getLatest());
+    }
+}

@@ -1,0 +1,72 @@
+package dev.zaffre.coordinator.query;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.zaffre.coordinator.admission.FairExecutor;
+import dev.zaffre.coordinator.admission.QueryOwner;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs planning, which cannot be preempted, on separate threads for each expected cost. An application whose last
+ * statement was planned quickly never waits for a slow or unknown one. Thread-safe.
+ */
+final class PlanningScheduler implements AutoCloseable {
+    /** Longer statements are planned one at a time, because each needs about a hundred times its length of heap. */
+    static final int MAX_SHORT_LENGTH = 32 << 10;
+
+    private static final long MAX_FAST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int MAX_KNOWN_APPLICATION_COUNT = 10_000;
+    /** The SQL parser recurses once for each operator of a chain, which may have 10,000. */
+    private static final long STACK_BYTES = 16 << 20;
+
+    private final FairExecutor fastExecutor;
+    private final FairExecutor slowExecutor;
+    private final FairExecutor longExecutor = createExecutor("long", 1);
+
+    /** The length of each application's last statement, if that was planned quickly. */
+    private final Cache<Integer, Long> fastLengthsByApplication =
+            CacheBuilder.newBuilder().maximumSize(MAX_KNOWN_APPLICATION_COUNT).build();
+
+    PlanningScheduler(int cpuCount) {
+        fastExecutor = createExecutor("fast", Math.clamp(cpuCount, 2, 16));
+        slowExecutor = createExecutor("slow", Math.clamp(cpuCount / 2, 2, 8));
+    }
+
+    /** Schedules {@code planning} of a statement of {@code length} characters. */
+    void schedulePlanning(QueryOwner owner, long length, Runnable planning) {
+        selectExecutor(owner, length).bindOwner(owner, length + 1.0).execute(() -> {
+            long startNanos = System.nanoTime();
+            planning.run();
+            if (System.nanoTime() - startNanos <= MAX_FAST_NANOS) {
+                fastLengthsByApplication.put(owner.application(), length);
+            } else {
+                fastLengthsByApplication.invalidate(owner.application());
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        fastExecutor.close();
+        slowExecutor.close();
+        longExecutor.close();
+    }
+
+    private FairExecutor selectExecutor(QueryOwner owner, long length) {
+        if (length > MAX_SHORT_LENGTH) {
+            return longExecutor;
+        }
+        Long fastLength = fastLengthsByApplication.getIfPresent(owner.application());
+        return fastLength != null && length <= 2 * fastLength ? fastExecutor : slowExecutor;
+    }
+
+    private static FairExecutor createExecutor(String name, int threadCount) {
+        return new FairExecutor(
+                threadCount,
+                Thread.ofPlatform()
+                        .name("planner-" + name + "-", 0)
+                        .stackSize(STACK_BYTES)
+                        .daemon()
+                        .factory());
+    }
+}

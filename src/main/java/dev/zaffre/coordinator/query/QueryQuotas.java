@@ -1,0 +1,65 @@
+package dev.zaffre.coordinator.query;
+
+import static dev.zaffre.common.Units.formatSize;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.FairQuota;
+import dev.zaffre.coordinator.admission.FairQuota.Reservation;
+import dev.zaffre.coordinator.admission.QueryOwner;
+import java.util.function.Supplier;
+
+/** Bounds the number of open queries, and the heap that their statements and plans take. Thread-safe. */
+final class QueryQuotas {
+    private final FairQuota openQueries;
+    private final FairQuota heap;
+
+    QueryQuotas(Configuration configuration, Metrics metrics) {
+        openQueries = new FairQuota(configuration.get(QuerySettings.MAX_OPEN_COUNT));
+        heap = new FairQuota(configuration
+                .get(QuerySettings.HEAP_LIMIT)
+                .orElse(Runtime.getRuntime().maxMemory() / 3));
+        metrics.registerGauge(
+                "zaffre_query_heap_bytes", "Estimated heap of statements and plans.", heap::getReservedAmount);
+    }
+
+    /** Throws BUSY if the owner has its share of the open queries. */
+    Reservation reserveOpenQuery(QueryOwner owner, boolean isInteractive) {
+        return resizeOrRefuse(
+                openQueries.openReservation(owner, isInteractive),
+                1,
+                () -> "%d queries are open, and user %s has no more share of %s=%d; delete finished ones"
+                        .formatted(
+                                openQueries.getReservedAmount(),
+                                owner.user(),
+                                QuerySettings.MAX_OPEN_COUNT.key(),
+                                openQueries.getCapacity()));
+    }
+
+    /** Throws BUSY if the owner has its share of the heap, and MEMORY_LIMIT_EXCEEDED if waiting would not help. */
+    Reservation reserveHeap(QueryOwner owner, boolean isInteractive, long byteCount) {
+        if (byteCount > heap.getCapacity() / 2) {
+            throw new ZaffreException(ErrorCode.MEMORY_LIMIT_EXCEEDED, describeHeapExcess(byteCount, "half"));
+        }
+        return resizeOrRefuse(
+                heap.openReservation(owner, isInteractive),
+                byteCount,
+                () -> describeHeapExcess(byteCount, "the share that user " + owner.user() + " has left"));
+    }
+
+    private String describeHeapExcess(long byteCount, String share) {
+        return "The statement and its plan need about %s, which exceeds %s of %s=%s"
+                .formatted(
+                        formatSize(byteCount), share, QuerySettings.HEAP_LIMIT.key(), formatSize(heap.getCapacity()));
+    }
+
+    private static Reservation resizeOrRefuse(Reservation reservation, long amount, Supplier<String> message) {
+        if (!reservation.tryResize(amount)) {
+            reservation.close();
+            throw new ZaffreException(ErrorCode.BUSY, message.get());
+        }
+        return reservation;
+    }
+}
