@@ -39,9 +39,11 @@ record BuildCluster(Transport transport, PlanRunner runner, Supplier<List<LiveWo
 
     /** Returns whether to try another builder after {@code failure} of the last of {@code failedBuilders}. */
     static boolean shouldRetry(Throwable failure, Collection<LiveWorker> failedBuilders) {
-        ZaffreException cause = ZaffreException.from(failure);
-        return cause.getCode() == ErrorCode.WORKER_LOST
-                && !(cause instanceof FinalFailure)
-                && failedBuilders.size() < MAX_BUILDER_COUNT;
+        return dependsOnBuilder(ZaffreException.from(failure)) && failedBuilders.size() < MAX_BUILDER_COUNT;
+    }
+
+    static boolean dependsOnBuilder(ZaffreException failure) {
+        return (failure.getCode() == ErrorCode.WORKER_LOST || failure.getCode() == ErrorCode.DISK_FULL)
+                && !(failure instanceof FinalFailure);
     }
 }

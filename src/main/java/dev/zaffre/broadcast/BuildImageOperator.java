@@ -1,5 +1,7 @@
 package dev.zaffre.broadcast;
 
+import com.google.common.base.Throwables;
+import dev.zaffre.broadcast.cache.SectionFile;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.image.KeyIndex;
 import dev.zaffre.broadcast.image.StagedTable;
@@ -85,6 +87,9 @@ final class BuildImageOperator implements Operator {
 
     @Override
     public void finishInput() {
+        if (state != State.STAGING || blocker.isCompletedExceptionally()) {
+            return;
+        }
         if (!request.shared() && table.estimateImageSize() <= MAX_INLINE_SIZE) {
             sealTable();
             startBuilding(CompletableFuture.completedFuture(builder.buildInline(request, table, context.getMemory())));
@@ -92,8 +97,7 @@ final class BuildImageOperator implements Operator {
             startBuilding(context.runIo(() -> {
                 sealTable();
                 try (table) {
-                    return builder.buildFiles(
-                            request, table, context.getMemory().getPool());
+                    return builder.buildFiles(request, table);
                 }
             }));
         }
@@ -105,12 +109,16 @@ final class BuildImageOperator implements Operator {
             return null;
         }
         if (blocker.isCompletedExceptionally()) {
-            throw ZaffreException.from(blocker.exceptionNow());
+            return emitResult(new BuildRequest.Result(List.of(), List.of(), convertFailure(blocker.exceptionNow())));
         }
         if (state == State.CLAIMING) {
             claimSections();
         }
-        return state == State.BUILDING ? emitResult() : null;
+        if (state != State.BUILDING) {
+            return null;
+        }
+        return emitResult(
+                new BuildRequest.Result(sections.resultNow(), request.shared() ? List.of() : table.listBounds(), null));
     }
 
     @Override
@@ -154,11 +162,26 @@ final class BuildImageOperator implements Operator {
         blocker = result;
     }
 
-    private Batch emitResult() {
+    /** Describes a failure that another builder may not have, and throws any other. */
+    private BuildRequest.Failure convertFailure(Throwable cause) {
+        ZaffreException failure = ZaffreException.from(cause);
+        if (failure.getCode() == ErrorCode.INTERNAL_ERROR && isDiskFailure(Throwables.getRootCause(failure))) {
+            failure = SectionFile.createDiskException(builder.getDirectory(), Throwables.getRootCause(failure));
+        }
+        if (!BuildCluster.dependsOnBuilder(failure)) {
+            throw failure;
+        }
+        return new BuildRequest.Failure(failure.getCode(), failure.getMessage());
+    }
+
+    private static boolean isDiskFailure(Throwable cause) {
+        return cause instanceof IOException || cause instanceof InternalError;
+    }
+
+    private Batch emitResult(BuildRequest.Result result) {
         state = State.FINISHED;
         BatchBuilder output = new BatchBuilder(node.getOutputTypes(), context.getMemory());
-        output.appendJavaRow(List.of(BuildRequest.formatJson(
-                new BuildRequest.Result(sections.resultNow(), request.shared() ? List.of() : table.listBounds()))));
+        output.appendJavaRow(List.of(BuildRequest.formatJson(result)));
         return output.build(Batch.NO_SOURCE);
     }
 

@@ -2,6 +2,7 @@ package dev.zaffre.broadcast;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.ImageSpec;
@@ -40,7 +41,12 @@ final class BuildPlans {
     }
 
     static BuildRequest.Result parseResult(List<List<Object>> rows) {
-        return BuildRequest.parseJson((String) rows.getFirst().getFirst(), BuildRequest.Result.class);
+        BuildRequest.Result result =
+                BuildRequest.parseJson((String) rows.getFirst().getFirst(), BuildRequest.Result.class);
+        if (result.failure() != null) {
+            throw new ZaffreException(result.failure().code(), result.failure().message());
+        }
+        return result;
     }
 
     private static QueryPlan appendBuild(

@@ -5,16 +5,15 @@ import dev.zaffre.broadcast.image.ColumnSection;
 import dev.zaffre.broadcast.image.Image;
 import dev.zaffre.broadcast.image.KeyIndex;
 import dev.zaffre.broadcast.join.ImageHandle;
-import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Futures;
 import dev.zaffre.memory.MemoryPool;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 
 /** An image whose sections are references into the worker's cache. */
 final class CachedImage implements ImageHandle {
@@ -22,26 +21,14 @@ final class CachedImage implements ImageHandle {
     private final CompletableFuture<Image> image;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    /** Starts to load the index and the columns in {@code typesByColumnIndex}. */
-    CachedImage(
-            SectionCache cache,
-            ImageDescriptor descriptor,
-            Map<Integer, Type> typesByColumnIndex,
-            MemoryPool queryPool,
-            LongAdder loadCount) {
+    /** Starts to load the index and the columns in {@code columnIndexes}. */
+    CachedImage(SectionCache cache, ImageDescriptor descriptor, BitSet columnIndexes, MemoryPool queryPool) {
         SectionDescriptor index = descriptor.index();
-        references.add(cache.acquire(index.id(), descriptor.getOrigin(index), queryPool, (bytes, _) -> {
-            loadCount.increment();
-            return new KeyIndex(bytes, index.id().contentHash());
-        }));
+        references.add(cache.acquire(index.id(), descriptor.getOrigin(index), queryPool));
         Map<Integer, CompletableFuture<Object>> columnViews = new HashMap<>();
-        typesByColumnIndex.forEach((columnIndex, type) -> {
+        columnIndexes.stream().forEach(columnIndex -> {
             SectionDescriptor column = descriptor.columns().get(columnIndex);
-            references.add(cache.acquire(
-                    column.id(),
-                    descriptor.getOrigin(column),
-                    queryPool,
-                    (bytes, memory) -> new ColumnSection(bytes, type, memory)));
+            references.add(cache.acquire(column.id(), descriptor.getOrigin(column), queryPool));
             columnViews.put(columnIndex, references.getLast().getView());
         });
         image = Futures.whenAllEnd(

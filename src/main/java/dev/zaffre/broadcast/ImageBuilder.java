@@ -1,5 +1,8 @@
 package dev.zaffre.broadcast;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.Chunks;
 import dev.zaffre.broadcast.cache.SectionCache;
@@ -11,12 +14,11 @@ import dev.zaffre.broadcast.image.KeyIndex;
 import dev.zaffre.broadcast.image.KeyIndexWriter;
 import dev.zaffre.broadcast.image.SectionWriter;
 import dev.zaffre.broadcast.image.StagedTable;
-import dev.zaffre.common.ErrorCode;
+import dev.zaffre.broadcast.image.Throttle;
+import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.NativeMemory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,11 +26,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns staged rows into sections, for all the builds of one worker. */
@@ -36,7 +39,8 @@ final class ImageBuilder {
     private record Content(Buffer bytes, long hash) {}
 
     private final SectionCache cache;
-    private final Path directory;
+    private final ImageFormat format;
+    private final Throttle throttle;
     private final NodeAddress address;
     private final BroadcastMetrics metrics;
     private final ExecutorService executor;
@@ -44,31 +48,42 @@ final class ImageBuilder {
     @GuardedBy("this")
     private final Map<BuildRequest, CompletableFuture<Void>> runningBuilds = new HashMap<>();
 
+    /** The running background builds for which a query has begun to wait. */
+    private final Set<BuildRequest> awaitedBuilds = ConcurrentHashMap.newKeySet();
+
     ImageBuilder(
             SectionCache cache,
-            Path directory,
+            ImageFormat format,
+            Throttle throttle,
             NodeAddress address,
             BroadcastMetrics metrics,
             ExecutorService executor) {
         this.cache = cache;
-        this.directory = directory;
+        this.format = format;
+        this.throttle = throttle;
         this.address = address;
         this.metrics = metrics;
         this.executor = executor;
     }
 
     Path getDirectory() {
-        return directory;
+        return format.directory();
     }
 
     /**
      * Claims the sections of {@code request} until {@link #endBuild}, or returns the end of the build that has claimed
-     * some. Coordinators that ask for one image at the same time thereby share one build.
+     * some. Coordinators that ask for one image at the same time thereby share one build. Background builds run one at a time,
+     * because each occupies an I/O thread for long.
      */
     synchronized @Nullable CompletableFuture<?> tryBeginBuild(BuildRequest request) {
         for (Map.Entry<BuildRequest, CompletableFuture<Void>> running : runningBuilds.entrySet()) {
-            if (running.getKey().imageId().equals(request.imageId())
-                    && !Collections.disjoint(running.getKey().listSectionNames(), request.listSectionNames())) {
+            BuildRequest other = running.getKey();
+            boolean overlaps = other.imageId().equals(request.imageId())
+                    && !Collections.disjoint(other.listSectionNames(), request.listSectionNames());
+            if (overlaps && !request.background()) {
+                awaitedBuilds.add(other);
+            }
+            if (overlaps || (other.background() && request.background())) {
                 return running.getValue();
             }
         }
@@ -80,6 +95,7 @@ final class ImageBuilder {
         CompletableFuture<Void> end;
         synchronized (this) {
             end = runningBuilds.remove(request);
+            awaitedBuilds.remove(request);
         }
         if (end != null) {
             end.complete(null);
@@ -90,7 +106,7 @@ final class ImageBuilder {
     Map<String, SectionId> findExistingSections(BuildRequest request) {
         List<SectionId> ids = request.shared() ? cache.listSections(request.imageId()) : List.of();
         IndexSummary index = request.existingIndex() != null
-                ? request.existingIndex()
+                ? request.existingIndex().id().index()
                 : ids.stream()
                         .filter(SectionId::isIndex)
                         .map(SectionId::index)
@@ -117,88 +133,67 @@ final class ImageBuilder {
             Buffer bytes = createWriter(request, name, table).writeToMemory(memory);
             contents.add(new Content(bytes, Chunks.hashContent(bytes.asSegment())));
         }
-        IndexSummary index = summarizeIndex(contents.getLast());
+        IndexSummary index = SectionPublisher.summarizeIndex(
+                new KeyIndex(contents.getLast().bytes(), contents.getLast().hash()), true);
         List<SectionDescriptor> sections = new ArrayList<>();
         for (Content content : contents) {
             byte[] bytes = NativeMemory.toArray(
                     content.bytes().address(), (int) content.bytes().size());
-            sections.add(new SectionDescriptor(
-                    createId(request, index, names.get(sections.size()), content), address, bytes));
+            String name = names.get(sections.size());
+            SectionId id =
+                    new SectionId(request.imageId(), false, index, name, null, content.hash(), bytes.length, null);
+            sections.add(new SectionDescriptor(id, address, bytes));
             metrics.sentBytes().add(bytes.length);
         }
         metrics.builds().increment();
         return sections;
     }
 
-    /** Builds the missing sections in parallel, and adds them to the cache. It blocks. */
-    List<SectionDescriptor> buildFiles(BuildRequest request, StagedTable table, MemoryPool queryPool)
-            throws InterruptedException, ExecutionException {
+    /** Builds the missing sections, and adds them to the cache. It blocks. */
+    List<SectionDescriptor> buildFiles(BuildRequest request, StagedTable table) {
         Map<String, SectionId> idsByName = findExistingSections(request);
-        SectionId existingIndexId = idsByName.get(SectionId.INDEX_NAME);
-        IndexSummary index = existingIndexId != null ? existingIndexId.index() : request.existingIndex();
-        if (index != null && index.rowCount() != table.getRowCount()) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_CORRUPT,
-                    "The index of broadcast image %s has %d rows, but its table now gave %d"
-                            .formatted(request.imageId(), index.rowCount(), table.getRowCount()));
-        }
         List<String> names = new ArrayList<>(request.listSectionNames().reversed());
         names.removeAll(idsByName.keySet());
-        List<SectionFile> files = writeFiles(request, names, table);
-        if (index == null) {
-            index = summarizeIndex(getContent(files.getFirst()));
-            metrics.builds().increment();
-        }
-        for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
-            SectionId id = createId(request, index, names.get(fileIndex), getContent(files.get(fileIndex)));
-            cache.addSection(id, files.get(fileIndex), queryPool);
-            idsByName.put(id.name(), id);
-        }
-        return describeSections(request, idsByName);
+        return throttle.callWork(() -> request.background() && !awaitedBuilds.contains(request), () -> {
+            try (SectionPublisher publisher = new SectionPublisher(cache, format, request, table)) {
+                Map<String, SectionFile> filesByName =
+                        mapNames(request, names, name -> publisher.writeFile(createWriter(request, name, table)));
+                if (names.remove(SectionId.INDEX_NAME)) {
+                    idsByName.put(
+                            SectionId.INDEX_NAME,
+                            publisher.addIndex(requireNonNull(filesByName.get(SectionId.INDEX_NAME))));
+                    metrics.builds().increment();
+                } else if (request.existingIndex() != null) {
+                    publisher.useIndex(
+                            request.existingIndex().id(),
+                            request.existingIndex().origin());
+                } else {
+                    publisher.useIndex(requireNonNull(idsByName.get(SectionId.INDEX_NAME)), null);
+                }
+                idsByName.putAll(mapNames(
+                        request,
+                        names,
+                        name -> publisher.addColumn(
+                                name,
+                                table.getType(request.columnSectionNames().indexOf(name)),
+                                requireNonNull(filesByName.get(name)))));
+                return describeSections(request, idsByName);
+            }
+        });
     }
 
-    private List<SectionFile> writeFiles(BuildRequest request, List<String> names, StagedTable table)
-            throws InterruptedException, ExecutionException {
-        List<Future<SectionFile>> results = executor.invokeAll(names.stream()
-                .map(name -> createWriter(request, name, table))
-                .<Callable<SectionFile>>map(
-                        writer -> () -> SectionFile.write(directory, writer.getMaxSize(), writer::write))
-                .toList());
-        List<SectionFile> files = results.stream()
-                .filter(result -> result.state() == Future.State.SUCCESS)
-                .map(Future::resultNow)
-                .toList();
-        for (Future<SectionFile> result : results) {
-            if (result.state() != Future.State.SUCCESS) {
-                files.forEach(SectionFile::close);
-                throw new ExecutionException(result.exceptionNow());
-            }
-        }
-        return files;
+    /** Applies {@code function} to each name, in parallel unless the build is in the background. It returns or fails after the last call. */
+    private <T> Map<String, T> mapNames(BuildRequest request, List<String> names, Function<String, T> function) {
+        Executor selectedExecutor = request.background() ? Runnable::run : executor;
+        Map<String, CompletableFuture<T>> results = Maps.toMap(
+                names, name -> CompletableFuture.completedFuture(name).thenApplyAsync(function, selectedExecutor));
+        Futures.getResult(Futures.whenAllEnd(results.values()));
+        return Maps.transformValues(results, CompletableFuture::resultNow);
     }
 
     private static SectionWriter createWriter(BuildRequest request, String name, StagedTable table) {
         return name.equals(SectionId.INDEX_NAME)
                 ? new KeyIndexWriter(table, request.keys())
                 : new ColumnWriter(table, request.columnSectionNames().indexOf(name));
-    }
-
-    private static Content getContent(SectionFile file) {
-        return new Content(file.getBuffer(), file.getContentHash());
-    }
-
-    private static IndexSummary summarizeIndex(Content content) {
-        KeyIndex index = new KeyIndex(content.bytes());
-        return new IndexSummary(content.hash(), index.getRowCount(), index.getGroups() == null);
-    }
-
-    private static SectionId createId(BuildRequest request, IndexSummary index, String name, Content content) {
-        return new SectionId(
-                request.imageId(),
-                request.shared(),
-                index,
-                name,
-                content.hash(),
-                content.bytes().size());
     }
 }

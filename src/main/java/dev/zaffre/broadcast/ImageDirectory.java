@@ -1,17 +1,18 @@
 package dev.zaffre.broadcast;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.RouteServer;
+import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.cache.SectionProtocol;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.ImageSpec.QueryImage;
 import dev.zaffre.plan.ImageSpec.TableImage;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
@@ -35,6 +35,8 @@ public final class ImageDirectory {
 
     private final BuildCluster cluster;
     private final Duration leaseTimeout;
+    private final ImageUsage usage = new ImageUsage();
+    private final VersionPreparer preparer;
 
     /** By image id, in order of last use. */
     @GuardedBy("this")
@@ -50,6 +52,8 @@ public final class ImageDirectory {
         cluster = new BuildCluster(transport, runner, liveWorkers);
         leaseTimeout = configuration.get(BroadcastSettings.LEASE_TIMEOUT);
         BroadcastMetrics.register(metrics);
+        preparer = new VersionPreparer(cluster, usage, this::getSharedImage);
+        preparer.registerHandlers();
         new RouteServer(
                         () -> liveWorkers.get().stream()
                                 .map(LiveWorker::address)
@@ -96,9 +100,20 @@ public final class ImageDirectory {
         return lease;
     }
 
+    /**
+     * Builds and distributes, in the background, the images of the unpublished version {@code table} that the queries of this
+     * coordinator or of {@code otherCoordinators} will need. {@code runner} must be able to scan that version. The result
+     * also completes normally if an image cannot be built.
+     */
+    public CompletableFuture<Void> prepareVersion(
+            TableSchema table, PlanRunner runner, List<NodeAddress> otherCoordinators) {
+        return CompletableFuture.runAsync(
+                () -> preparer.prepareVersion(table, runner, otherCoordinators), Thread::startVirtualThread);
+    }
+
     /** Returns true if an image has shown that no two rows have equal non-NULL {@code columnNames}. */
     public boolean isUniqueKey(String tableName, String tableVersion, List<String> columnNames) {
-        String imageId = createImageId(tableName, tableVersion, columnNames);
+        String imageId = SectionId.createImageId(tableName, tableVersion, columnNames);
         SharedImage image;
         synchronized (this) {
             image = sharedImages.get(imageId);
@@ -116,8 +131,9 @@ public final class ImageDirectory {
                 List<String> keyNames = table.keys().stream()
                         .map(key -> table.columns().get(key).name())
                         .toList();
-                yield getSharedImage(createImageId(table.tableName(), table.tableVersion(), keyNames))
-                        .resolve(table);
+                usage.recordUse(table, keyNames);
+                yield getSharedImage(SectionId.createImageId(table.tableName(), table.tableVersion(), keyNames))
+                        .resolve(new SharedImage.Request(table, cluster.runner(), false));
             }
         };
     }
@@ -128,11 +144,5 @@ public final class ImageDirectory {
             sharedImages.pollFirstEntry();
         }
         return image;
-    }
-
-    private static String createImageId(String tableName, String tableVersion, List<String> keyNames) {
-        StringBuilder identity = new StringBuilder(tableVersion);
-        keyNames.forEach(name -> identity.append('\0').append(name));
-        return tableName + "/" + UUID.nameUUIDFromBytes(identity.toString().getBytes(UTF_8));
     }
 }

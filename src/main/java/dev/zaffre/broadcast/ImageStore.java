@@ -4,6 +4,7 @@ import dev.zaffre.broadcast.cache.SectionCache;
 import dev.zaffre.broadcast.cache.SectionDownloader;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.cache.SectionServer;
+import dev.zaffre.broadcast.image.Throttle;
 import dev.zaffre.broadcast.join.ImageHandle;
 import dev.zaffre.broadcast.join.ImageRowsOperatorFactory;
 import dev.zaffre.broadcast.join.JoinDefinition;
@@ -12,6 +13,7 @@ import dev.zaffre.broadcast.join.JoinOperatorFactory;
 import dev.zaffre.broadcast.join.SelectionCache;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Futures;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ScratchDirectories;
@@ -24,17 +26,18 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.PlanNode.BuildImage;
 import dev.zaffre.plan.PlanNode.ImageRows;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
-import java.util.stream.Collectors;
 
 /**
  * The worker's side of broadcast joins: it builds, caches, relays and opens images. Creating a factory starts the load
@@ -42,6 +45,7 @@ import java.util.stream.Collectors;
  */
 public final class ImageStore implements AutoCloseable {
     private static final Duration EVICTION_INTERVAL = Duration.ofMillis(200);
+    private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
     /** The selections of build filters get this fraction of the cache. */
     private static final int SELECTION_CACHE_DIVISOR = 8;
 
@@ -49,15 +53,18 @@ public final class ImageStore implements AutoCloseable {
     private final long maxSize;
     private final ExecutorService buildExecutor;
     private final ScheduledExecutorService backgroundExecutor;
+    private final ScheduledExecutorService archiveExecutor;
+    private final Throttle throttle;
     private final SectionCache sections;
     private final SelectionCache selections;
     private final InlineImages inlineImages;
     private final ImageBuilder builder;
+    private final CompletableFuture<?> workingSetLoad;
 
     /**
      * Creates a store and registers its handlers with {@code transport}.
      *
-     * @param directory for the store's files; those of an earlier process are deleted
+     * @param directory for the store's files; the shared images that an earlier process saved there are kept
      * @param cacheLimit the memory for shared images that no query uses
      */
     public ImageStore(
@@ -69,26 +76,43 @@ public final class ImageStore implements AutoCloseable {
         int buildThreadCount = Math.max(2, configuration.get(NodeSettings.CPU_COUNT));
         buildExecutor = Executors.newFixedThreadPool(buildThreadCount, createThreadFactory("broadcast-build-"));
         backgroundExecutor = Executors.newSingleThreadScheduledExecutor(createThreadFactory("broadcast-cache-"));
+        archiveExecutor = Executors.newSingleThreadScheduledExecutor(createThreadFactory("broadcast-archive-"));
+        throttle = new Throttle(configuration.get(NodeSettings.CPU_COUNT));
+        ImageFormat format = new ImageFormat(directory, metrics.loads());
         long selectionLimit = cacheLimit / SELECTION_CACHE_DIVISOR;
         SectionCache.Limits limits = new SectionCache.Limits(
                 cacheLimit - selectionLimit,
                 configuration.get(BroadcastSettings.DISK_LIMIT),
                 configuration.get(BroadcastSettings.RETENTION),
                 configuration.get(BroadcastSettings.LEASE_TIMEOUT));
-        sections = new SectionCache(directory, limits, new SectionDownloader(transport, metrics.receivedBytes()));
+        sections = new SectionCache(
+                directory, limits, new SectionDownloader(transport, metrics.receivedBytes()), format, throttle);
+        workingSetLoad = sections.loadWorkingSet();
         nodeMetrics.registerGauge(
                 "zaffre_broadcast_mapped_bytes",
                 "Mapped files of shared images. Those in use may exceed worker.cache_limit; the kernel can reclaim their pages.",
                 sections::getMappedBytes);
         nodeMetrics.registerGauge(
                 "zaffre_broadcast_disk_bytes",
-                "Disk space of the unlinked files of all images.",
+                "Disk space of all images, with the copies that outlive a restart.",
                 sections::getDiskBytes);
         selections = new SelectionCache(selectionLimit, backgroundExecutor);
         inlineImages = new InlineImages(metrics);
-        builder = new ImageBuilder(sections, directory, transport.getAddress(), metrics, buildExecutor);
+        builder = new ImageBuilder(sections, format, throttle, transport.getAddress(), metrics, buildExecutor);
         new SectionServer(transport, sections, metrics.sentBytes()).registerHandlers();
         Timers.scheduleRepeatedly(backgroundExecutor, EVICTION_INTERVAL, sections::evictIdleSections);
+        Timers.scheduleRepeatedly(
+                archiveExecutor,
+                SAVE_INTERVAL,
+                () -> throttle.runWork(() -> !archiveExecutor.isShutdown(), sections::saveSections));
+        transport.registerHandler(
+                VersionPreparer.PREFETCH_IMAGE,
+                (_, descriptor, _) -> prefetchImage(descriptor).thenApply(_ -> Response.of(Empty.INSTANCE)));
+    }
+
+    /** Returns the end of loading the images that queries were using before the worker restarted. It never fails. */
+    public CompletableFuture<?> whenRestored() {
+        return workingSetLoad;
     }
 
     /** Returns the factory of a join, whose operators throw WORKER_LOST if no worker can send the image. */
@@ -99,12 +123,14 @@ public final class ImageStore implements AutoCloseable {
         if (filter == null) {
             return new JoinOperatorFactory(join, handle, null);
         }
-        List<SectionId> ids =
-                descriptor.listSections().stream().map(SectionDescriptor::id).toList();
+        List<SectionId.ContentKey> keys = descriptor.listSections().stream()
+                .map(section -> section.id().getContentKey())
+                .toList();
         return new JoinOperatorFactory(
                 join,
                 handle,
-                selections.acquire(filter, node.imageTypes(), ids, ids.getLast().shared()));
+                selections.acquire(
+                        filter, node.imageTypes(), keys, descriptor.index().id().shared()));
     }
 
     /** Opens the image of a join for a scan that absorbs it; see {@link ImageDescriptor#hasSharedUniqueIntegerKey}. */
@@ -137,19 +163,28 @@ public final class ImageStore implements AutoCloseable {
     public void close() {
         buildExecutor.shutdown();
         backgroundExecutor.shutdown();
+        archiveExecutor.close();
+        sections.saveSections();
         sections.close();
         selections.clear();
     }
 
-    private ImageHandle openImage(
+    ImageHandle openImage(
             ImageDescriptor descriptor, List<Type> types, BitSet columnIndexes, FragmentContext fragment) {
+        throttle.recordQuery();
         MemoryPool queryPool = fragment.memory().getPool();
         if (descriptor.isInline()) {
             return inlineImages.acquire(descriptor, types, queryPool);
         }
-        Map<Integer, Type> typesByColumnIndex =
-                columnIndexes.stream().boxed().collect(Collectors.toMap(index -> index, types::get));
-        return new CachedImage(sections, descriptor, typesByColumnIndex, queryPool, metrics.loads());
+        return new CachedImage(sections, descriptor, columnIndexes, queryPool);
+    }
+
+    private CompletableFuture<?> prefetchImage(ImageDescriptor descriptor) {
+        return Futures.whenAllEnd(descriptor.listSections().stream()
+                .filter(section -> sections.isUsed(section.id().getContentKey().series()))
+                .map(section -> sections.loadSection(
+                        section.id(), descriptor.getOrigin(section), SectionCache.Purpose.PREFETCH))
+                .toList());
     }
 
     private static ThreadFactory createThreadFactory(String namePrefix) {

@@ -1,13 +1,16 @@
 package dev.zaffre.broadcast;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.cache.SectionId.IndexSummary;
+import dev.zaffre.broadcast.cache.SectionOrigin;
 import dev.zaffre.broadcast.cache.SectionProtocol;
 import dev.zaffre.broadcast.cache.SectionProtocol.ImageReference;
 import dev.zaffre.broadcast.cache.SectionProtocol.SectionList;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
@@ -24,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +43,13 @@ final class SharedImage {
     /** A smaller table is built faster by one plan than by two consecutive ones. */
     private static final long MIN_PARALLEL_BUILD_ROW_COUNT = 1_000_000;
 
-    private record Location(SectionId id, LiveWorker holder) {}
+    record Location(SectionId id, LiveWorker holder) {}
 
     /** A running search for, and build of, some sections. It belongs to no query, so that none can cancel it. */
-    private record Resolution(Set<String> sectionNames, CompletableFuture<Void> future) {}
+    private record Resolution(Request request, Set<String> sectionNames, CompletableFuture<Void> future) {}
+
+    /** The sections that a caller needs. {@code background} tells that no query waits for them. */
+    record Request(TableImage spec, PlanRunner runner, boolean background) {}
 
     private final BuildCluster cluster;
     private final String imageId;
@@ -69,23 +76,27 @@ final class SharedImage {
         return summary != null && summary.uniqueKeys();
     }
 
-    CompletableFuture<ImageDescriptor> resolve(TableImage spec) {
-        List<String> names = listSectionNames(spec);
-        Resolution resolution;
+    CompletableFuture<ImageDescriptor> resolve(Request request) {
+        List<String> names = listSectionNames(request.spec());
+        List<Resolution> awaitedResolutions;
         synchronized (this) {
             Set<String> missingNames = findMissing(names);
             if (missingNames.isEmpty()) {
-                return CompletableFuture.completedFuture(createDescriptor(spec, names));
+                return CompletableFuture.completedFuture(createDescriptor(request.spec(), names));
             }
-            resolution = findOrStartResolution(spec, missingNames);
+            awaitedResolutions = findOrStartResolutions(request, missingNames);
         }
         // The failure of a build that needed other columns says nothing about these.
-        return resolution
-                .future()
-                .exceptionallyCompose(failure -> names.containsAll(resolution.sectionNames())
-                        ? CompletableFuture.failedFuture(failure)
-                        : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> resolve(spec));
+        return Futures.whenAllSucceed(awaitedResolutions.stream()
+                        .map(resolution -> names.containsAll(resolution.sectionNames())
+                                ? resolution.future()
+                                : resolution.future().exceptionally(_ -> null))
+                        .toList())
+                .thenCompose(_ -> resolve(request));
+    }
+
+    synchronized List<Location> listLocations() {
+        return List.copyOf(locationsByName.values());
     }
 
     /**
@@ -100,36 +111,49 @@ final class SharedImage {
         }
     }
 
+    /** Returns the resolutions to wait for. Columns follow the index, which they name, unless they are built with it. */
     @GuardedBy("this")
-    private Resolution findOrStartResolution(TableImage spec, Set<String> missingNames) {
+    private List<Resolution> findOrStartResolutions(Request request, Set<String> missingNames) {
+        boolean lacksIndex = missingNames.contains(SectionId.INDEX_NAME);
+        List<Resolution> awaitedResolutions = new ArrayList<>();
+        Set<String> unclaimedNames = new LinkedHashSet<>(missingNames);
         for (Resolution running : resolutions) {
-            if (!Collections.disjoint(running.sectionNames(), missingNames)) {
-                return running;
+            if (running.request().background() == request.background()
+                    && unclaimedNames.removeAll(running.sectionNames())) {
+                awaitedResolutions.add(running);
             }
         }
-        Resolution resolution = new Resolution(missingNames, new CompletableFuture<>());
-        resolutions.add(resolution);
-        Thread.startVirtualThread(() -> runResolution(spec, resolution));
-        return resolution;
+        if (lacksIndex && !awaitedResolutions.isEmpty()) {
+            return awaitedResolutions;
+        }
+        for (Set<String> names : groupByBuild(request.spec(), unclaimedNames)) {
+            if (!lacksIndex || names.contains(SectionId.INDEX_NAME)) {
+                Resolution resolution = new Resolution(request, names, new CompletableFuture<>());
+                resolutions.add(resolution);
+                awaitedResolutions.add(resolution);
+                Thread.startVirtualThread(() -> runResolution(resolution));
+            }
+        }
+        return awaitedResolutions;
     }
 
-    private void runResolution(TableImage spec, Resolution resolution) {
+    private void runResolution(Resolution resolution) {
         try {
             try {
-                findOrBuildSections(spec, resolution.sectionNames());
+                findOrBuild(resolution.request(), resolution.sectionNames());
             } finally {
                 synchronized (this) {
                     resolutions.remove(resolution);
                 }
             }
             resolution.future().complete(null);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             resolution.future().completeExceptionally(ZaffreException.from(e));
         }
     }
 
-    /** Gives each of several string columns of a large table its own builder. They follow the index, which they name. */
-    private void findOrBuildSections(TableImage spec, Set<String> names) {
+    /** Gives each of several string columns of a large table its own build, and all other sections one. */
+    private static List<Set<String>> groupByBuild(TableImage spec, Set<String> names) {
         Set<String> stringNames = spec.columns().stream()
                 .filter(column -> column.type().getLayout() == Layout.STRING)
                 .map(SharedImage::getSectionName)
@@ -140,17 +164,17 @@ final class SharedImage {
         if (stringNames.size() < 2 || spec.rowCount() < MIN_PARALLEL_BUILD_ROW_COUNT) {
             stringNames.clear();
         }
-        Set<String> otherNames = new LinkedHashSet<>(names);
-        otherNames.removeAll(stringNames);
-        findOrBuild(spec, otherNames, imageId);
-        Futures.whenAllEnd(stringNames.stream()
-                        .map(name -> CompletableFuture.runAsync(
-                                () -> findOrBuild(spec, Set.of(name), imageId + name), Thread::startVirtualThread))
-                        .toList())
-                .join();
+        return Stream.concat(
+                        Stream.of(Set.copyOf(Sets.difference(names, stringNames))),
+                        stringNames.stream().map(Set::of))
+                .filter(group -> !group.isEmpty())
+                .toList();
     }
 
-    private void findOrBuild(TableImage spec, Set<String> names, String builderKey) {
+    private void findOrBuild(Request request, Set<String> names) {
+        // All table versions have the same builder, which therefore holds the previous one.
+        String builderKey =
+                SectionId.getFamily(imageId) + (names.contains(SectionId.INDEX_NAME) ? "" : Collections.min(names));
         List<LiveWorker> failedBuilders = new ArrayList<>();
         while (true) {
             LiveWorker builder = cluster.chooseBuilder(builderKey, failedBuilders);
@@ -166,7 +190,10 @@ final class SharedImage {
                 return;
             }
             try {
-                build(spec, findMissing(names), builder);
+                Set<String> missingNames = findMissing(names);
+                if (!missingNames.isEmpty()) {
+                    build(request, missingNames, builder);
+                }
                 return;
             } catch (RuntimeException e) {
                 failedBuilders.add(builder);
@@ -187,7 +214,9 @@ final class SharedImage {
                     .call(SectionProtocol.LIST_SECTIONS, new ImageReference(imageId), LIST_TIMEOUT)
                     .exceptionally(_ -> new SectionList(List.of()))
                     .thenAccept(list -> {
-                        addLocations(list.sections(), worker);
+                        addLocations(list.sections().stream()
+                                .map(id -> new Location(id, worker))
+                                .toList());
                         if (findMissing(names).isEmpty()) {
                             allFound.complete(null);
                         }
@@ -197,16 +226,17 @@ final class SharedImage {
         return findMissing(names).isEmpty();
     }
 
-    private void build(TableImage spec, Set<String> names, LiveWorker builder) {
+    private void build(Request request, Set<String> names, LiveWorker builder) {
+        TableImage spec = request.spec();
         List<Column> columns = new ArrayList<>(spec.columns().stream()
                 .filter(column -> names.contains(getSectionName(column)))
                 .distinct()
                 .toList());
         List<String> columnSectionNames =
                 columns.stream().map(SharedImage::getSectionName).toList();
-        IndexSummary existingIndex = names.contains(SectionId.INDEX_NAME) ? null : index;
+        BuildRequest.ExistingIndex existingIndex = names.contains(SectionId.INDEX_NAME) ? null : describeIndex();
         List<Integer> keys = new ArrayList<>();
-        if (existingIndex == null) {
+        if (existingIndex == null || !existingIndex.id().index().inTableOrder()) {
             for (int key : spec.keys()) {
                 Column keyColumn = spec.columns().get(key);
                 if (!columns.contains(keyColumn)) {
@@ -215,31 +245,39 @@ final class SharedImage {
                 keys.add(columns.indexOf(keyColumn));
             }
         }
-        BuildRequest request = new BuildRequest(imageId, true, columnSectionNames, keys, existingIndex);
-        List<List<Object>> rows = cluster.runner()
-                .run(BuildPlans.createTablePlan(spec, List.copyOf(columns), request, builder))
+        BuildRequest buildRequest =
+                new BuildRequest(imageId, true, columnSectionNames, keys, existingIndex, request.background());
+        List<List<Object>> rows = request.runner()
+                .run(BuildPlans.createTablePlan(spec, List.copyOf(columns), buildRequest, builder))
                 .join();
-        addLocations(
-                BuildPlans.parseResult(rows).sections().stream()
-                        .map(SectionDescriptor::id)
-                        .toList(),
-                builder);
+        addLocations(BuildPlans.parseResult(rows).sections().stream()
+                .map(section -> new Location(section.id(), builder))
+                .toList());
+    }
+
+    private synchronized BuildRequest.ExistingIndex describeIndex() {
+        Location location = locationsByName.get(SectionId.INDEX_NAME);
+        if (location == null) {
+            throw new ZaffreException(
+                    ErrorCode.WORKER_LOST, "The holder of the index of broadcast image " + imageId + " is lost");
+        }
+        return new BuildRequest.ExistingIndex(
+                location.id(),
+                new SectionOrigin(
+                        location.holder().address(), cluster.transport().getAddress()));
     }
 
     /** Adopts an index if none has a location, and keeps only the sections that belong to the adopted one. */
-    private synchronized void addLocations(List<SectionId> ids, LiveWorker holder) {
-        for (SectionId id : ids) {
-            if (id.isIndex() && !locationsByName.containsKey(id.name())) {
-                index = id.index();
-                locationsByName
-                        .values()
-                        .removeIf(location -> !location.id().index().equals(id.index()));
-                locationsByName.put(id.name(), new Location(id, holder));
+    synchronized void addLocations(List<Location> locations) {
+        for (Location location : locations) {
+            if (location.id().isIndex() && locationsByName.putIfAbsent(SectionId.INDEX_NAME, location) == null) {
+                index = location.id().index();
+                locationsByName.values().removeIf(other -> !other.id().index().equals(index));
             }
         }
-        for (SectionId id : ids) {
-            if (index == null || id.index().equals(index)) {
-                locationsByName.putIfAbsent(id.name(), new Location(id, holder));
+        for (Location location : locations) {
+            if (index == null || location.id().index().equals(index)) {
+                locationsByName.putIfAbsent(location.id().name(), location);
             }
         }
     }

@@ -47,7 +47,7 @@ final class SubqueryImage {
                         0, spec.plan().getRoot().root().getOutputTypes().size())
                 .mapToObj(columnIndex -> SectionId.getColumnSectionName(Integer.toString(columnIndex)))
                 .toList();
-        BuildRequest request = new BuildRequest(imageId, false, sectionNames, spec.keys(), null);
+        BuildRequest request = new BuildRequest(imageId, false, sectionNames, spec.keys(), null, false);
         CompletableFuture<List<List<Object>>> rows =
                 cluster.runner().run(BuildPlans.createSubqueryPlan(spec.plan(), request, builder));
         var _ = closed.thenRun(() -> rows.cancel(false));

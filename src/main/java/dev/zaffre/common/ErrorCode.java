@@ -24,6 +24,8 @@ public enum ErrorCode {
     DATA_UNAVAILABLE(502, true),
     LOOKUP_FAILED(502, true),
     BUSY(503, true),
+    /** A worker cannot write to its own disk. */
+    DISK_FULL(507, true),
     QUERY_TIMEOUT(504, false);
 
     private final int httpStatus;

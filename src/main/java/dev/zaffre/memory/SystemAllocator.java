@@ -7,7 +7,6 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** The C library's allocator. Large blocks use huge pages, because hash tables and sorts are bound by TLB misses. */
@@ -17,9 +16,9 @@ final class SystemAllocator {
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
     private static final MethodHandle ALIGNED_ALLOC =
-            link("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
-    private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
-    private static final MethodHandle MADVISE = link(
+            CLibrary.linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle FREE = CLibrary.linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+    private static final MethodHandle MADVISE = CLibrary.linkFunction(
             "madvise",
             FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT).dropReturnLayout());
 
@@ -62,10 +61,5 @@ final class SystemAllocator {
         } catch (Throwable e) {
             throw new IllegalStateException("free failed", e);
         }
-    }
-
-    private static MethodHandle link(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 }

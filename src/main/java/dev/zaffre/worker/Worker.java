@@ -74,6 +74,7 @@ public final class Worker implements Node {
                 () -> !shutdown.isStopping()
                         && storage.whenCaughtUp().isDone()
                         && links.stream().anyMatch(CoordinatorLink::isJoined));
+        services.images().whenRestored().join();
         links.forEach(CoordinatorLink::start);
     }
 

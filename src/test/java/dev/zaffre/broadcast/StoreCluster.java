@@ -77,7 +77,7 @@ final class StoreCluster implements AutoCloseable {
 
         List<Path> listFiles() {
             try (Stream<Path> files = Files.list(directory)) {
-                return files.toList();
+                return files.filter(Files::isRegularFile).toList();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -118,6 +118,7 @@ final class StoreCluster implements AutoCloseable {
     final ImageDirectory directory;
 
     private final Path root;
+    private final long cacheLimit;
     private final Configuration configuration;
     private final List<Transport> coordinatorTransports = new ArrayList<>();
     private final List<Worker> liveWorkers = new CopyOnWriteArrayList<>();
@@ -129,18 +130,38 @@ final class StoreCluster implements AutoCloseable {
 
     StoreCluster(Path root, int workerCount, int batchSize, long cacheLimit, Map<String, String> settings) {
         this.root = root;
+        this.cacheLimit = cacheLimit;
         configuration = new Configuration(settings);
         for (int index = 0; index < workerCount; index++) {
-            String id = "worker-" + index;
-            Metrics metrics = new Metrics();
-            Transport transport = TestNodes.startTransport(id, metrics);
-            ImageStore store = new ImageStore(transport, root.resolve(id), configuration, metrics, cacheLimit);
-            LiveWorker identity = new LiveWorker(id, transport.getSelf().incarnation(), transport.getAddress());
-            workers.add(
-                    new Worker(identity, transport, metrics, store, new OperatorHarness(batchSize), root.resolve(id)));
+            workers.add(startWorker("worker-" + index, new OperatorHarness(batchSize)));
         }
         liveWorkers.addAll(workers);
         directory = createDirectory(coordinatorTransport);
+    }
+
+    private Worker startWorker(String id, OperatorHarness harness) {
+        Metrics metrics = new Metrics();
+        Transport transport = TestNodes.startTransport(id, metrics);
+        ImageStore store = new ImageStore(transport, root.resolve(id), configuration, metrics, cacheLimit);
+        LiveWorker identity = new LiveWorker(id, transport.getSelf().incarnation(), transport.getAddress());
+        return new Worker(identity, transport, metrics, store, harness, root.resolve(id));
+    }
+
+    /** Stops every worker, runs {@code action}, and starts the workers again on their directories. */
+    void restartWorkers(Runnable action) {
+        liveWorkers.clear();
+        stopWorkers();
+        action.run();
+        workers.replaceAll(worker -> startWorker(worker.identity().id(), worker.harness()));
+        workers.forEach(worker -> worker.store().whenRestored().join());
+        liveWorkers.addAll(workers);
+    }
+
+    /** Prepares {@code table} on a coordinator that has run no query, as before its publication. */
+    void prepareVersion(TestTable table) {
+        createDirectory()
+                .prepareVersion(table.createSchema(), this::runPlan, List.of(coordinatorTransport.getAddress()))
+                .join();
     }
 
     /** Returns the directory of another coordinator. */
@@ -206,10 +227,7 @@ final class StoreCluster implements AutoCloseable {
     @Override
     public void close() {
         coordinatorTransports.forEach(Transport::close);
-        for (Worker worker : workers) {
-            worker.store().close();
-            worker.transport().close();
-        }
+        stopWorkers();
         Polling.waitUntil(
                 "every file and all query memory is freed",
                 () -> MappedFiles.listAddresses(root).isEmpty()
@@ -218,7 +236,14 @@ final class StoreCluster implements AutoCloseable {
         workers.forEach(worker -> worker.harness().close());
     }
 
-    private CompletableFuture<List<List<Object>>> runPlan(QueryPlan plan) {
+    private void stopWorkers() {
+        for (Worker worker : workers) {
+            worker.store().close();
+            worker.transport().close();
+        }
+    }
+
+    CompletableFuture<List<List<Object>>> runPlan(QueryPlan plan) {
         CompletableFuture<List<List<Object>>> result =
                 runPermission.thenApplyAsync(_ -> runBuild(plan), Thread.ofPlatform()::start);
         runs.add(result);

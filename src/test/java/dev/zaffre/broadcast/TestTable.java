@@ -21,6 +21,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.PlanNode.Scan;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -52,6 +53,13 @@ record TestTable(String version, List<Type> types, List<List<Object>> rows) {
 
     static List<Integer> listIndexes(int count) {
         return IntStream.range(0, count).boxed().toList();
+    }
+
+    TableSchema createSchema() {
+        List<TableSchema.TableColumn> columns = createSpec(List.of()).columns().stream()
+                .map(column -> new TableSchema.TableColumn(column.name(), column.type(), 0, 8, null, null))
+                .toList();
+        return new TableSchema(NAME, version, columns, rows.size(), null);
     }
 
     /** Returns the image of every column. */

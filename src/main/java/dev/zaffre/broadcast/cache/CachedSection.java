@@ -1,23 +1,41 @@
 package dev.zaffre.broadcast.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.broadcast.cache.SectionId.ContentKey;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An entry of a {@link SectionCache}, whose lock guards the fields that are neither private nor volatile. */
+/** An entry of a {@link SectionCache}, whose lock guards the fields that are neither private, final nor volatile, and {@link #ids}. */
 final class CachedSection {
     /** The opened form of a section, which is being loaded or is in memory, and the memory that it allocates. */
     record View(CompletableFuture<Object> future, MemoryContext memory) {}
 
-    final SectionId id;
+    private static final int MAX_ID_COUNT = 16;
+
+    final ContentKey key;
+    /** The latest of {@link #ids}. */
+    volatile SectionId id;
+
+    /** The ids of this content in the latest images that share it. */
+    final SequencedSet<SectionId> ids = new LinkedHashSet<>();
+
+    /** Whether a query on this worker, or on one that it relays to, needs the section. Other loads are throttled. */
+    volatile boolean isUrgent;
+
+    /** The wall-clock time at which {@link #id} was added. */
+    long additionMillis;
+    /** The wall-clock time of the last use by a query on this worker, or 0. */
+    long lastUseMillis;
+
     /** Whether the section has left the cache and has no references. */
     volatile boolean deleted;
 
@@ -46,6 +64,18 @@ final class CachedSection {
     CachedSection(SectionId id, @Nullable SectionFile file) {
         this.id = id;
         this.file = file;
+        key = id.getContentKey();
+        addId(id);
+    }
+
+    void addId(SectionId otherId) {
+        if (ids.add(otherId)) {
+            id = otherId;
+            additionMillis = System.currentTimeMillis();
+            if (ids.size() > MAX_ID_COUNT) {
+                ids.removeFirst();
+            }
+        }
     }
 
     @Nullable
@@ -53,15 +83,15 @@ final class CachedSection {
         return file;
     }
 
-    /** Returns the file, which is created empty on first use. */
-    SectionFile openFile(Path directory) throws IOException {
+    /** Returns the file, which {@code factory} creates on first use. */
+    SectionFile openFile(Supplier<SectionFile> factory) {
         synchronized (fileLock) {
             if (isClosed) {
                 throw new ZaffreException(ErrorCode.CANCELLED, "The " + id + " has been deleted");
             }
             SectionFile currentFile = file;
             if (currentFile == null) {
-                currentFile = SectionFile.createEmpty(directory, id.size());
+                currentFile = factory.get();
                 file = currentFile;
             }
             return currentFile;
@@ -93,6 +123,11 @@ final class CachedSection {
 
     boolean isIdle(long nowNanos) {
         return referenceCount == 0 && nowNanos - retainedUntilNanos >= 0;
+    }
+
+    boolean hasIntactFile() {
+        SectionFile currentFile = file;
+        return currentFile != null && currentFile.isComplete() && !currentFile.isDamaged();
     }
 
     boolean isDamaged() {

@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.cache;
 
+import dev.zaffre.broadcast.image.Throttle;
 import io.airlift.compress.v3.xxhash.XxHash64Hasher;
 import java.lang.foreign.MemorySegment;
 
@@ -33,6 +34,7 @@ public final class Chunks {
         long[] checksums = new long[getCount(section.byteSize())];
         for (int chunkIndex = 0; chunkIndex < checksums.length; chunkIndex++) {
             checksums[chunkIndex] = computeChecksum(slice(section, chunkIndex));
+            Throttle.pauseIfDue();
             // Virtual threads are not preempted, and a large section takes seconds to read from disk.
             if (Thread.currentThread().isVirtual()) {
                 Thread.yield();

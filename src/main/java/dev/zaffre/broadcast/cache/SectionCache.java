@@ -1,20 +1,27 @@
 package dev.zaffre.broadcast.cache;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.CachedSection.View;
+import dev.zaffre.broadcast.cache.SectionId.ContentKey;
+import dev.zaffre.broadcast.cache.SectionId.Series;
+import dev.zaffre.broadcast.image.Throttle;
+import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The sections on one worker, counted by reference. A section is a file, and is <em>loaded</em> while its pages are
  * verified and faulted in. Beyond the limits, idle shared sections are unloaded and then deleted, least recently used
- * first. Sections in use may exceed the limits: their pages belong to the kernel's page cache, which reclaims them
+ * first; those of outdated table versions are deleted regardless. Sections in use may exceed the limits: their pages belong to the kernel's page cache, which reclaims them
  * under pressure. A query-scoped section is query memory while it is in use, and its file is deleted shortly after.
  */
 public final class SectionCache implements AutoCloseable {
@@ -32,6 +39,15 @@ public final class SectionCache implements AutoCloseable {
 
     /** A child that lags its parent by more than this makes the parent compress the chunks again. */
     private static final long MAX_CACHED_PAYLOAD_BYTES = 64 << 20;
+
+    /** Why a section is loaded. */
+    public enum Purpose {
+        QUERY,
+        /** A build or a starting worker waits for it. */
+        PREREQUISITE,
+        /** Queries will need it later, so the load is throttled. */
+        PREFETCH
+    }
 
     /**
      * The bounds of a cache.
@@ -51,7 +67,11 @@ public final class SectionCache implements AutoCloseable {
             this.view = view;
         }
 
-        /** Returns what the opener returned. It fails with WORKER_LOST if no worker could send the section. */
+        public SectionId getId() {
+            return section.id;
+        }
+
+        /** Returns the result of {@link SectionFormat#openSection}. It fails with WORKER_LOST if no worker could send the section. */
         public CompletableFuture<Object> getView() {
             return view;
         }
@@ -64,47 +84,93 @@ public final class SectionCache implements AutoCloseable {
 
     private final Limits limits;
     private final SectionLoader loader;
+    private final SectionFormat format;
+    private final SectionArchive archive;
     private final PayloadCache payloads;
     private final MemoryPool sharedPool = new MemoryPool("worker.cache_limit", Long.MAX_VALUE);
 
     /** In order of last use. */
     @GuardedBy("this")
-    private final Map<SectionId, CachedSection> sections = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<ContentKey, CachedSection> sections = new LinkedHashMap<>(16, 0.75f, true);
 
     @GuardedBy("this")
     private boolean isClosed;
 
-    public SectionCache(Path directory, Limits limits, SectionDownloader downloader) {
+    /** Creates a cache that knows the sections which an earlier process has saved in {@code directory}. */
+    public SectionCache(
+            Path directory, Limits limits, SectionDownloader downloader, SectionFormat format, Throttle throttle) {
         this.limits = limits;
+        this.format = format;
         payloads = new PayloadCache(Math.min(MAX_CACHED_PAYLOAD_BYTES, limits.memoryBytes() / 4));
-        loader = new SectionLoader(directory, downloader, payloads);
+        archive = new SectionArchive(directory);
+        loader = new SectionLoader(this, directory, downloader, format, throttle);
+        archive.listEntries().stream()
+                .sorted(Comparator.comparingLong(SectionArchive.Entry::lastUseMillis))
+                .forEach(this::addSavedSection);
     }
 
     /**
-     * Starts to load a section, from {@code origin} unless it is here. {@code opener} runs once for each
-     * load, on another thread. {@code queryPool} accounts the section if it is query-scoped.
+     * Starts to load a section, from {@code origin} unless it is here. {@code queryPool} accounts the section if it is
+     * query-scoped.
      */
-    public synchronized Reference acquire(
-            SectionId id,
-            SectionOrigin origin,
-            MemoryPool queryPool,
-            BiFunction<Buffer, MemoryContext, Object> opener) {
-        CachedSection section = findOrAddSection(id);
-        section.referenceCount++;
+    public Reference acquire(SectionId id, SectionOrigin origin, MemoryPool queryPool) {
+        return addReference(id, origin, id.shared() ? sharedPool : queryPool, Purpose.QUERY);
+    }
+
+    /** Starts to load a shared section. Without an {@code origin}, it must be on this worker. */
+    public Reference acquireShared(SectionId id, @Nullable SectionOrigin origin, Purpose purpose) {
+        return addReference(id, origin, sharedPool, purpose);
+    }
+
+    /** Loads a shared section without keeping a reference. */
+    public CompletableFuture<?> loadSection(SectionId id, @Nullable SectionOrigin origin, Purpose purpose) {
+        Reference reference = acquireShared(id, origin, purpose);
+        return reference.getView().whenComplete((_, _) -> reference.close());
+    }
+
+    /** Loads the sections that queries were using before a restart. The result never fails. */
+    public synchronized CompletableFuture<?> loadWorkingSet() {
+        return Futures.whenAllEnd(listVersions().listWorkingSet().stream()
+                        .map(id -> loadSection(id, null, Purpose.PREREQUISITE))
+                        .toList())
+                .exceptionally(_ -> null);
+    }
+
+    /** Returns the section of {@code series} that queries used last, or else the newest, among those on this worker. */
+    public synchronized @Nullable SectionId findBase(Series series) {
+        return listVersions().findBase(series);
+    }
+
+    /** Returns whether a query on this worker has read a section of {@code series} that is still cached. */
+    public synchronized boolean isUsed(Series series) {
+        return listVersions().isUsed(series);
+    }
+
+    private synchronized Reference addReference(
+            SectionId id, @Nullable SectionOrigin origin, MemoryPool pool, Purpose purpose) {
+        CachedSection section = pinSection(id, purpose != Purpose.PREFETCH);
+        if (purpose == Purpose.QUERY) {
+            section.lastUseMillis = System.currentTimeMillis();
+        }
         if (section.view == null) {
-            View view = new View(new CompletableFuture<>(), (id.shared() ? sharedPool : queryPool).createContext());
+            View view = new View(new CompletableFuture<>(), pool.createContext());
             if (!id.shared() && section.leaseMemory == null) {
                 view.memory().addExternalBytes(id.size());
             }
             section.view = view;
-            Thread.startVirtualThread(() -> load(section, origin, view, opener));
+            Thread.startVirtualThread(() -> load(section, origin, view));
         }
         return new Reference(section, section.view.future());
     }
 
     /** Takes over a file that was built here. A query-scoped section is then under its lease. */
     public synchronized void addSection(SectionId id, SectionFile file, MemoryPool queryPool) {
-        CachedSection previous = sections.get(id);
+        CachedSection previous = sections.get(id.getContentKey());
+        if (previous != null && previous.hasIntactFile()) {
+            addId(id);
+            file.close();
+            return;
+        }
         if (previous != null) {
             remove(previous);
         }
@@ -114,16 +180,20 @@ public final class SectionCache implements AutoCloseable {
             section.leaseMemory.addExternalBytes(id.size());
         }
         section.retainFor(id.shared() ? limits.retention() : limits.leaseTimeout());
-        sections.put(id, section);
+        sections.put(section.key, section);
+    }
+
+    /** Records that a section on this worker also belongs to the image of {@code id}. */
+    public synchronized void addId(SectionId id) {
+        retainAfterUse(findOrAddSection(id));
     }
 
     /** Returns the complete sections of an image. The caller is about to use them, so they are retained. */
     public synchronized List<SectionId> listSections(String imageId) {
         List<SectionId> ids = new ArrayList<>();
         for (CachedSection section : findSections(imageId)) {
-            SectionFile file = section.getFile();
-            if (file != null && file.isComplete() && !file.isDamaged()) {
-                ids.add(section.id);
+            if (isLocal(section) && !section.id.isPatch()) {
+                section.ids.stream().filter(id -> id.imageId().equals(imageId)).forEach(ids::add);
                 retainAfterUse(section);
             }
         }
@@ -143,9 +213,9 @@ public final class SectionCache implements AutoCloseable {
                 .sum();
     }
 
-    /** Returns the size of all files. */
+    /** Returns the size of all files, with their saved copies. */
     public synchronized long getDiskBytes() {
-        return sections.keySet().stream().mapToLong(SectionId::size).sum();
+        return sections.values().stream().mapToLong(this::computeDiskBytes).sum();
     }
 
     /** Applies the limits and ends expired leases. Call it a few times a second. */
@@ -153,14 +223,15 @@ public final class SectionCache implements AutoCloseable {
         long nowNanos = System.nanoTime();
         long loadedBytes = getMappedBytes() + getAllocatedBytes();
         long diskBytes = getDiskBytes();
+        Set<CachedSection> currentSections = listVersions().findCurrentSections();
         for (CachedSection section : List.copyOf(sections.values())) {
             if (!section.isIdle(nowNanos)) {
                 continue;
             }
             long sectionBytes = section.getLoadedBytes();
-            if (!section.id.shared() || diskBytes > limits.diskBytes()) {
+            if (!currentSections.contains(section) || diskBytes > limits.diskBytes()) {
                 remove(section);
-                diskBytes -= section.id.size();
+                diskBytes -= computeDiskBytes(section);
                 loadedBytes -= sectionBytes;
             } else if (loadedBytes > limits.memoryBytes() && unload(section)) {
                 loadedBytes -= sectionBytes;
@@ -170,7 +241,22 @@ public final class SectionCache implements AutoCloseable {
         payloads.evictPayloads();
     }
 
-    /** Deletes every section, each once it has no references. */
+    /** Makes the saved copies match the shared sections. It blocks; call it from one thread at a time. */
+    public void saveSections() {
+        listOutdatedCopies().forEach(archive::deleteCopy);
+        for (SectionArchive.Entry entry : listUnsavedEntries()) {
+            SectionFile file = findFile(entry.getKey());
+            try {
+                if (file != null && !file.readContent(content -> archive.saveSection(entry, content))) {
+                    return;
+                }
+            } catch (ZaffreException e) {
+                LOGGER.debug("A section was evicted before it was saved", e);
+            }
+        }
+    }
+
+    /** Deletes every section, each once it has no references, but not the saved copies. */
     @Override
     public synchronized void close() {
         isClosed = true;
@@ -186,13 +272,28 @@ public final class SectionCache implements AutoCloseable {
         return loader;
     }
 
-    /** Adds a reference that loads nothing, for {@link #releaseSection}. {@code addsMissing} adds an empty section. */
-    synchronized @Nullable CachedSection pinSection(SectionId id, boolean addsMissing) {
-        CachedSection section = addsMissing && !isClosed ? findOrAddSection(id) : sections.get(id);
-        if (section != null) {
-            section.referenceCount++;
+    SectionArchive getArchive() {
+        return archive;
+    }
+
+    MemoryContext createScratchMemory() {
+        return sharedPool.createContext();
+    }
+
+    /** Adds a reference that loads nothing, for {@link #releaseSection}. It adds a missing section, without a file. */
+    synchronized CachedSection pinSection(SectionId id, boolean isUrgent) {
+        CachedSection section = isClosed ? new CachedSection(id, null) : findOrAddSection(id);
+        section.referenceCount++;
+        if (isUrgent) {
+            section.isUrgent = true;
         }
         return section;
+    }
+
+    /** Like {@link #pinSection}, but returns null unless the whole content is on this worker. */
+    synchronized @Nullable CachedSection pinLocalSection(ContentKey key) {
+        CachedSection section = sections.get(key);
+        return section != null && isLocal(section) ? pinSection(section.id, true) : null;
     }
 
     synchronized void releaseSection(CachedSection section) {
@@ -210,37 +311,78 @@ public final class SectionCache implements AutoCloseable {
         findSections(imageId).forEach(this::remove);
     }
 
-    private void load(
-            CachedSection section, SectionOrigin origin, View view, BiFunction<Buffer, MemoryContext, Object> opener) {
+    private void load(CachedSection section, @Nullable SectionOrigin origin, View view) {
         try {
-            view.future()
-                    .complete(opener.apply(loader.fetchFile(section, origin).getBuffer(), view.memory()));
+            Buffer content = loader.fetchFile(section, origin).getBuffer();
+            view.future().complete(format.openSection(section.id, content, view.memory()));
             closeViewIfUnused(section);
-        } catch (IOException | RuntimeException | InternalError e) {
+        } catch (RuntimeException | Error e) {
             closeView(section);
-            view.future().completeExceptionally(ZaffreException.from(e));
+            view.future().completeExceptionally(loader.convertFailure(e));
         }
+    }
+
+    private synchronized void addSavedSection(SectionArchive.Entry entry) {
+        entry.ids().forEach(this::addId);
+        CachedSection section = requireNonNull(sections.get(entry.getKey()));
+        section.additionMillis = entry.additionMillis();
+        section.lastUseMillis = entry.lastUseMillis();
+    }
+
+    private synchronized List<ContentKey> listOutdatedCopies() {
+        return isClosed ? List.of() : List.copyOf(Sets.difference(archive.getKeys(), sections.keySet()));
+    }
+
+    private synchronized List<SectionArchive.Entry> listUnsavedEntries() {
+        return sections.values().stream()
+                .filter(section -> section.id.shared() && section.hasIntactFile())
+                .map(section -> new SectionArchive.Entry(
+                        List.copyOf(section.ids), section.additionMillis, section.lastUseMillis))
+                .filter(archive::needsSaving)
+                .toList();
+    }
+
+    private synchronized @Nullable SectionFile findFile(ContentKey key) {
+        CachedSection section = sections.get(key);
+        return section != null && section.hasIntactFile() ? section.getFile() : null;
+    }
+
+    @GuardedBy("this")
+    private SectionVersions listVersions() {
+        return new SectionVersions(sections.values().stream()
+                .filter(section -> section.id.shared() && (section.hasIntactFile() || archive.hasCopy(section.key))));
+    }
+
+    private boolean isLocal(CachedSection section) {
+        return section.getFile() == null ? archive.canRestore(section.key) : section.hasIntactFile();
+    }
+
+    private long computeDiskBytes(CachedSection section) {
+        return archive.hasCopy(section.key) && section.getFile() != null ? 2 * section.id.size() : section.id.size();
     }
 
     @GuardedBy("this")
     private CachedSection findOrAddSection(SectionId id) {
-        CachedSection cached = sections.get(id);
+        ContentKey key = id.getContentKey();
+        CachedSection cached = sections.get(key);
         if (cached != null && cached.isDamaged()) {
             LOGGER.warn("The cache file of the {} is damaged; fetching it again", id);
             remove(cached);
         }
-        return sections.computeIfAbsent(id, _ -> new CachedSection(id, null));
+        CachedSection section = sections.computeIfAbsent(key, _ -> new CachedSection(id, null));
+        section.addId(id);
+        return section;
     }
 
     @GuardedBy("this")
     private void remove(CachedSection section) {
-        sections.remove(section.id, section);
+        sections.remove(section.key, section);
         deleteIfUnreachable(section);
     }
 
     @GuardedBy("this")
     private void deleteIfUnreachable(CachedSection section) {
-        if (section.referenceCount > 0 || section.deleted || section.equals(sections.get(section.id))) {
+        if (section.referenceCount > 0 || section.deleted || section.equals(sections.get(section.key))) {
             return;
         }
         section.deleted = true;
@@ -288,7 +430,8 @@ public final class SectionCache implements AutoCloseable {
     @GuardedBy("this")
     private List<CachedSection> findSections(String imageId) {
         return sections.values().stream()
-                .filter(section -> section.id.imageId().equals(imageId))
+                .filter(section ->
+                        section.ids.stream().anyMatch(id -> id.imageId().equals(imageId)))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package dev.zaffre.broadcast.cache;
 
 import dev.zaffre.broadcast.cache.SectionProtocol.ChunkHeader;
 import dev.zaffre.broadcast.cache.SectionProtocol.ChunkRequest;
+import dev.zaffre.broadcast.image.Throttle;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
@@ -41,6 +42,9 @@ public final class SectionDownloader {
     private static final int MAX_UNANSWERED_PING_COUNT = 5;
     /** Applies to a parent that is slow but not silent. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+    /** About what receiving and relaying one chunk costs a worker on a real network. */
+    private static final Duration CHUNK_CPU_TIME = Duration.ofMillis(10);
 
     private final Transport transport;
     private final RouteClient routes;
@@ -118,6 +122,7 @@ public final class SectionDownloader {
                 while (fillWindow(parent)) {
                     if (storeChunk(awaitChunk(parent, parentAddress))) {
                         nextChunkIndex += Chunks.STRIPE_COUNT;
+                        Throttle.pauseIfDue(CHUNK_CPU_TIME);
                     } else if (++damagedCount < MAX_DAMAGED_COPY_COUNT) {
                         requests.addFirst(requestChunk(parent, nextChunkIndex));
                     } else {
@@ -144,7 +149,7 @@ public final class SectionDownloader {
         }
 
         private CompletableFuture<Response<ChunkHeader>> requestChunk(Connection parent, int chunkIndex) {
-            ChunkRequest request = new ChunkRequest(section.id, origin, chunkIndex);
+            ChunkRequest request = new ChunkRequest(section.id, origin, chunkIndex, section.isUrgent);
             return parent.call(
                     SectionProtocol.GET_CHUNK, request, Unpooled.EMPTY_BUFFER, Priority.BULK, REQUEST_TIMEOUT);
         }

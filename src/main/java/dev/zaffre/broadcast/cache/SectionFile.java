@@ -1,28 +1,27 @@
 package dev.zaffre.broadcast.cache;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
@@ -61,18 +60,21 @@ public final class SectionFile implements AutoCloseable {
         checksums = new long[Chunks.getCount(size)];
     }
 
-    /** Creates a sparse file of {@code size} zero bytes. */
-    static SectionFile createEmpty(Path directory, long size) throws IOException {
-        try (FileChannel channel = openUnlinked(directory)) {
+    /** Creates a file of {@code size} zero bytes, or throws DISK_FULL. */
+    static SectionFile createEmpty(Path directory, long size) {
+        try (FileChannel channel = openUnlinked(directory, size)) {
             return new SectionFile(directory, channel, size);
+        } catch (IOException e) {
+            throw createDiskException(directory, e);
         }
     }
 
     /**
-     * Creates a complete file. {@code writer} gets {@code maxSize} zero bytes, and returns how many are the section.
+     * Creates a complete file, or throws DISK_FULL. {@code writer} gets {@code maxSize} zero bytes, and returns how many are
+     * the section.
      */
-    public static SectionFile write(Path directory, long maxSize, ToLongFunction<Buffer> writer) throws IOException {
-        try (FileChannel channel = openUnlinked(directory)) {
+    public static SectionFile write(Path directory, long maxSize, ToLongFunction<Buffer> writer) {
+        try (FileChannel channel = openUnlinked(directory, maxSize)) {
             SectionFile file = new SectionFile(directory, channel, maxSize);
             try {
                 long size = writer.applyAsLong(file.getBuffer());
@@ -81,14 +83,21 @@ public final class SectionFile implements AutoCloseable {
                 file.checksums = Chunks.computeChecksums(file.content);
                 file.publishChunks(0, file.checksums.length);
                 return file;
-            } catch (IOException | RuntimeException e) {
+            } catch (IOException | RuntimeException | Error e) {
                 file.close();
                 throw e;
-            } catch (InternalError e) {
-                file.close();
-                throw file.createWriteException(e);
             }
+        } catch (IOException | UncheckedIOException | InternalError e) {
+            throw createDiskException(directory, e);
         }
+    }
+
+    /** Reports an I/O error, or the InternalError by which the JVM reports a failed access to a mapped page. */
+    public static ZaffreException createDiskException(Path directory, Throwable cause) {
+        return new ZaffreException(
+                ErrorCode.DISK_FULL,
+                "Cannot store a broadcast image in " + directory + ": " + cause.getMessage(),
+                cause);
     }
 
     public Buffer getBuffer() {
@@ -176,7 +185,7 @@ public final class SectionFile implements AutoCloseable {
                 publishChunks(chunkIndex, chunkIndex + 1);
             }
         } catch (InternalError e) {
-            throw createWriteException(e);
+            throw createDiskException(directory, e);
         } finally {
             mappingLock.readLock().unlock();
         }
@@ -207,6 +216,20 @@ public final class SectionFile implements AutoCloseable {
         }
     }
 
+    /** Returns the result of {@code reader}, during which the file cannot be closed. */
+    <T> T readContent(Function<Buffer, T> reader) {
+        mappingLock.readLock().lock();
+        try {
+            if (!arena.scope().isAlive()) {
+                throw new ZaffreException(
+                        ErrorCode.DATA_UNAVAILABLE, "The file of a broadcast section has been deleted");
+            }
+            return reader.apply(getBuffer());
+        } finally {
+            mappingLock.readLock().unlock();
+        }
+    }
+
     int getChunkSize(int chunkIndex) {
         return (int) Chunks.slice(content, chunkIndex).byteSize();
     }
@@ -224,18 +247,13 @@ public final class SectionFile implements AutoCloseable {
         notifyAll();
     }
 
-    /** On POSIX systems, DELETE_ON_CLOSE unlinks the file when it is opened. */
-    private static FileChannel openUnlinked(Path directory) throws IOException {
-        return FileChannel.open(
-                directory.resolve("section-" + UUID.randomUUID()), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
-    }
-
-    /** The JVM reports a store to a mapped page that has no disk space as an InternalError. */
-    private ZaffreException createWriteException(InternalError cause) {
-        return new ZaffreException(
-                ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                "Cannot write " + Units.formatSize(content.byteSize()) + " to " + directory
-                        + ": the disk is full or failing",
-                cause);
+    private static FileChannel openUnlinked(Path directory, long size) throws IOException {
+        Path path = Files.createTempFile(directory, "section-", "");
+        try {
+            DiskSpace.allocateBlocks(path, size);
+            return FileChannel.open(path, READ, WRITE);
+        } finally {
+            Files.delete(path);
+        }
     }
 }

@@ -48,7 +48,8 @@ public final class SectionProtocol {
     /** For each tree, the nearest ancestors of a worker, from its parent up and without the source. */
     record Route(List<List<NodeAddress>> relaysByTree) {}
 
-    record ChunkRequest(SectionId section, SectionOrigin origin, int chunkIndex) {}
+    /** {@code urgent} tells whether a query waits for the section. */
+    record ChunkRequest(SectionId section, SectionOrigin origin, int chunkIndex, boolean urgent) {}
 
     record ChunkHeader(long checksum) {}
 

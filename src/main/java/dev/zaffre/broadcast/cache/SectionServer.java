@@ -3,8 +3,6 @@ package dev.zaffre.broadcast.cache;
 import dev.zaffre.broadcast.cache.SectionProtocol.ChunkHeader;
 import dev.zaffre.broadcast.cache.SectionProtocol.ChunkRequest;
 import dev.zaffre.broadcast.cache.SectionProtocol.SectionList;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Payloads;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
@@ -38,16 +36,18 @@ public final class SectionServer {
     private Response<ChunkHeader> readChunk(ChunkRequest request) {
         // A source never waits for a download, which might in turn wait for the requester.
         boolean isSource = request.origin().source().equals(transport.getAddress());
-        CachedSection section = cache.pinSection(request.section(), !isSource);
+        CachedSection section = isSource
+                ? cache.pinLocalSection(request.section().getContentKey())
+                : cache.pinSection(request.section(), request.urgent());
         if (section == null) {
-            throw createMissingException(request.section());
+            throw SectionLoader.createMissingException(request.section());
         }
         try {
             SectionFile file = isSource
-                    ? section.getFile()
+                    ? cache.getLoader().openFile(section, null)
                     : cache.getLoader().fetchChunk(section, request.origin(), request.chunkIndex());
-            if (file == null || !file.hasChunk(request.chunkIndex())) {
-                throw createMissingException(request.section());
+            if (!file.hasChunk(request.chunkIndex())) {
+                throw SectionLoader.createMissingException(request.section());
             }
             ByteBuf payload =
                     request.section().shared() ? findOrCompressChunk(file, request) : copyChunk(file, request);
@@ -78,13 +78,8 @@ public final class SectionServer {
         ByteBuf payload = Payloads.allocate(chunkSize).writerIndex(chunkSize);
         if (!file.copyChunk(request.chunkIndex(), Payloads.asSegment(payload))) {
             payload.release();
-            throw createMissingException(request.section());
+            throw SectionLoader.createMissingException(request.section());
         }
         return payload;
-    }
-
-    private ZaffreException createMissingException(SectionId id) {
-        return new ZaffreException(
-                ErrorCode.DATA_UNAVAILABLE, transport.getSelf().nodeId() + " has no intact copy of the " + id);
     }
 }

@@ -2,7 +2,6 @@ package dev.zaffre.broadcast.image;
 
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
-import java.util.function.LongConsumer;
 
 /**
  * The table of sparse words: exact for any 64-bit word, at 12.8 bytes for each row and one cache line for most lookups.
@@ -92,13 +91,15 @@ final class BucketTable implements WordTable {
     }
 
     @Override
-    public void forEachWord(Buffer rowBitmap, LongConsumer action) {
+    public void visitEntries(Buffer rowBitmap, EntryVisitor visitor) {
         int[] slotIndexes = new int[BLOCK_SIZE * SLOT_COUNT];
         for (long firstBucket = 0; firstBucket < bucketCount; firstBucket += BLOCK_SIZE) {
             int count = (int) Math.min(BLOCK_SIZE, bucketCount - firstBucket);
             int selectedCount = selectSlots(getBucketAddress(firstBucket), count, rowBitmap, slotIndexes);
             for (int index = 0; index < selectedCount; index++) {
-                action.accept(recoverWord(firstBucket + slotIndexes[index] / 8, slotIndexes[index] % 8));
+                long slot = NativeMemory.getLong(getBucketAddress(firstBucket) + 8L * slotIndexes[index]);
+                visitor.visitEntry(
+                        recoverWord(firstBucket + slotIndexes[index] / 8, slotIndexes[index] % 8), getRow(slot));
             }
         }
     }
@@ -244,7 +245,7 @@ final class BucketTable implements WordTable {
             long tagMatches = matchTags(control, hash);
             long slot = tagMatches == 0 ? 0 : NativeMemory.getLong(bucketAddress + getSlotOffset(tagMatches));
             if (slot != 0 && (slot ^ encodeSlot(hash, attempt, rowBits)) >>> rowBits == 0) {
-                return (int) (slot & ((1L << rowBits) - 1)) - 1;
+                return getRow(slot);
             }
             int usedCount = countUsedSlots(bucketAddress, control);
             if (slot == 0 && usedCount < SLOT_COUNT) {
@@ -255,6 +256,10 @@ final class BucketTable implements WordTable {
             NativeMemory.setLong(bucketAddress + CONTROL_OFFSET, control | getOverflowMask(hash));
         }
         return NO_ROW;
+    }
+
+    private int getRow(long slot) {
+        return (int) (slot & ((1L << rowBits) - 1)) - 1;
     }
 
     /** Slots fill in order, and only one of them can have the tag 0. */

@@ -37,6 +37,7 @@ public final class ColumnSection {
     private final @Nullable Buffer nullBitmap;
     private final ValueReader valueReader;
     private @Nullable Dictionary dictionary;
+    private @Nullable CompressedStrings compressedStrings;
 
     /** Opens {@code section} and checks its dictionary codes. A dictionary is allocated in {@code memory}. */
     public ColumnSection(Buffer section, Type type, MemoryContext memory) {
@@ -60,7 +61,10 @@ public final class ColumnSection {
                 yield (rows, count, target, _) -> codes.gather(rows, count, target);
             }
             case STRINGS -> StringArray.read(cursor, rowCount)::gatherCompactly;
-            case COMPRESSED_STRINGS -> new CompressedStrings(cursor, rowCount)::gather;
+            case COMPRESSED_STRINGS -> {
+                compressedStrings = new CompressedStrings(cursor, rowCount);
+                yield compressedStrings::gather;
+            }
         };
     }
 
@@ -76,8 +80,30 @@ public final class ColumnSection {
      * Returns the values of {@code rows}, valid until {@code scratch} is reused. Row 0 is readable in an empty image.
      */
     public Vector gather(int[] rows, int count, ScratchVector scratch) {
+        return gatherWith(valueReader, rows, count, scratch);
+    }
+
+    /** Like {@link #gather}, but leaves compressed strings compressed. */
+    Vector gatherStoredValues(int[] rows, int count, ScratchVector scratch) {
+        return gatherWith(
+                compressedStrings == null ? valueReader : compressedStrings.getCodes()::gatherCompactly,
+                rows,
+                count,
+                scratch);
+    }
+
+    boolean hasNulls() {
+        return nullBitmap != null;
+    }
+
+    /** Returns a compressor for the form of {@link #gatherStoredValues}; absent if the column is not compressed. */
+    CompressedStrings.@Nullable Compressor createCompressor() {
+        return compressedStrings == null ? null : compressedStrings.new Compressor();
+    }
+
+    private Vector gatherWith(ValueReader reader, int[] rows, int count, ScratchVector scratch) {
         Buffer values = scratch.prepareValues(count);
-        valueReader.gatherValues(rows, count, values, scratch);
+        reader.gatherValues(rows, count, values, scratch);
         Buffer nulls = nullBitmap == null ? null : gatherNulls(nullBitmap, rows, count, scratch.prepareNulls(count));
         return new Vector(type, values, nulls, dictionary);
     }

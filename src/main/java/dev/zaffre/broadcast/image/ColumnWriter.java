@@ -4,36 +4,38 @@ import dev.zaffre.broadcast.image.ColumnSection.Encoding;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
-import java.util.List;
 
 /** Writes a {@link ColumnSection}. */
 public final class ColumnWriter implements SectionWriter {
-    private final StagedTable table;
-    private final int columnIndex;
+    private final ColumnSource source;
     private final Layout layout;
 
     public ColumnWriter(StagedTable table, int columnIndex) {
-        this.table = table;
-        this.columnIndex = columnIndex;
-        layout = table.getType(columnIndex).getLayout();
+        this(table.getColumn(columnIndex));
+    }
+
+    ColumnWriter(ColumnSource source) {
+        this.source = source;
+        layout = source.type().getLayout();
     }
 
     @Override
     public long getMaxSize() {
-        long rawSize = table.getRawSize(columnIndex);
+        long rawSize = source.profile().getRawSize();
         long valuesSize = layout == Layout.STRING
-                ? StringColumnWriter.getMaxSize(rawSize, table.countCompressedSources(columnIndex))
+                ? StringColumnWriter.getMaxSize(
+                        rawSize, source.symbolsBySource().size())
                 : rawSize;
-        return valuesSize + Bitmaps.getSize(table.getRowCount()) + SectionCursor.MAX_OVERHEAD;
+        return valuesSize + Bitmaps.getSize(source.rowCount()) + SectionCursor.MAX_OVERHEAD;
     }
 
     @Override
     public long write(Buffer target) {
         SectionCursor cursor = new SectionCursor(target);
-        cursor.writeLong(table.getRowCount());
+        cursor.writeLong(source.rowCount());
         writeNulls(cursor);
         if (layout == Layout.STRING) {
-            new StringColumnWriter(table, columnIndex, cursor).write();
+            new StringColumnWriter(source, cursor).write();
         } else {
             cursor.writeEnum(Encoding.PACKED);
             for (int wordIndex = 0; wordIndex < layout.getWordCount(); wordIndex++) {
@@ -45,11 +47,11 @@ public final class ColumnWriter implements SectionWriter {
 
     private void writeNulls(SectionCursor cursor) {
         Buffer flagField = cursor.take(Long.BYTES);
-        if (!table.mayHaveNulls(columnIndex)) {
+        if (!source.profile().mayHaveNulls()) {
             return;
         }
         Buffer bitmap = cursor.peekRemaining();
-        table.visitBatches(List.of(columnIndex), (batch, firstRow) -> {
+        source.visitBatches((batch, firstRow) -> {
             Vector column = batch.getColumn(0);
             for (int row = 0; row < batch.rowCount(); row++) {
                 if (column.isNull(row)) {
@@ -60,14 +62,14 @@ public final class ColumnWriter implements SectionWriter {
             return true;
         });
         if (flagField.getLong(0) != 0) {
-            cursor.take(Bitmaps.getSize(table.getRowCount()));
+            cursor.take(Bitmaps.getSize(source.rowCount()));
         }
     }
 
     private void writeWords(int wordIndex, SectionCursor cursor) {
-        WordRange range = table.getWordRange(columnIndex, wordIndex);
-        PackedArray words = PackedArray.create(cursor, table.getRowCount(), range.getMinimum(), range.getMaximum());
-        table.visitBatches(List.of(columnIndex), (batch, firstRow) -> {
+        WordRange range = source.profile().getWordRange(wordIndex);
+        PackedArray words = PackedArray.create(cursor, source.rowCount(), range.getMinimum(), range.getMaximum());
+        source.visitBatches((batch, firstRow) -> {
             packWords(batch.getColumn(0), batch.rowCount(), wordIndex, words, firstRow);
             return true;
         });

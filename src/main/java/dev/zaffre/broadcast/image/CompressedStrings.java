@@ -5,6 +5,7 @@ import dev.zaffre.memory.Buffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link StringArray} of compressed strings, followed by the number of row ranges, the first row of each, and a {@link
@@ -15,6 +16,30 @@ final class CompressedStrings {
 
     /** The rows from {@code firstRow} to the next range use the table {@code symbols}. */
     record RowRange(int firstRow, Buffer symbols) {}
+
+    /** Compresses new strings with the symbols of their rows. It is fast if the rows ascend. */
+    final class Compressor {
+        private @Nullable SymbolEncoder encoder;
+        private long encoderTableAddress;
+
+        List<RowRange> listRanges() {
+            return Arrays.stream(firstRows)
+                    .mapToObj(row -> new RowRange(row, new Buffer(findTable(row), SymbolTable.SIZE)))
+                    .toList();
+        }
+
+        /** Replaces the address and length in {@code string} by those of its compressed form, which {@code scratch} owns. */
+        void compressString(int row, Buffer string, ScratchVector scratch) {
+            long tableAddress = findTable(row);
+            if (encoder == null || tableAddress != encoderTableAddress) {
+                encoder = new SymbolEncoder(SymbolTable.readSymbols(tableAddress));
+                encoderTableAddress = tableAddress;
+            }
+            long address = scratch.allocateStringBytes(SymbolEncoder.MAX_EXPANSION * string.getLong(1) + 1);
+            string.setLong(1, encoder.encode(string.getLong(0), (int) string.getLong(1), address));
+            string.setLong(0, address);
+        }
+    }
 
     private final StringArray strings;
     private final int[] firstRows;
@@ -51,6 +76,10 @@ final class CompressedStrings {
             target.setLong(2L * index, address);
             target.setLong(2L * index + 1, SymbolTable.decode(tableAddress, codesAddress, codeCount, address));
         }
+    }
+
+    StringArray getCodes() {
+        return strings;
     }
 
     private long findTable(int row) {

@@ -1,7 +1,6 @@
 package dev.zaffre.broadcast.image;
 
 import dev.zaffre.memory.Buffer;
-import java.util.function.LongConsumer;
 
 /** The table of dense words. Slot {@code word - minimum} holds the row plus one; the slot after the range is empty. */
 record DirectTable(long minimum, long wordCount, Buffer slots) implements WordTable {
@@ -33,11 +32,11 @@ record DirectTable(long minimum, long wordCount, Buffer slots) implements WordTa
     }
 
     @Override
-    public void forEachWord(Buffer rowBitmap, LongConsumer action) {
+    public void visitEntries(Buffer rowBitmap, EntryVisitor visitor) {
         for (long slot = 0; slot < wordCount; slot++) {
             int row = slots.getInt(slot) - 1;
             if (row != NO_ROW && Bitmaps.getBit(rowBitmap, row) != 0) {
-                action.accept(minimum + slot);
+                visitor.visitEntry(minimum + slot, row);
             }
         }
     }

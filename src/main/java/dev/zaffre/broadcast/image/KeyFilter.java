@@ -27,7 +27,7 @@ public final class KeyFilter {
         blockCount = selectedCount / KEYS_PER_BLOCK + 1L;
         Buffer blocks = memory.allocateZeroed(8 * blockCount);
         address = blocks.address();
-        index.getTable().forEachWord(rowBitmap, word -> {
+        index.getTable().visitEntries(rowBitmap, (word, _) -> {
             long location = locateWord(word, blockCount);
             blocks.setLong(location >>> 32, blocks.getLong(location >>> 32) | getPattern(location));
         });

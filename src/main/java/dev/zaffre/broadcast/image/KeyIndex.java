@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain #isExact exact}, and otherwise a hash, so that the caller compares the key columns. Rows with a NULL key
  * are not indexed. Thread-safe.
  *
- * <p>The section holds the row count, whether a key is NULL, the {@link WordTable} and, if a word repeats, the {@link
- * RowGroups}.
+ * <p>The section holds the row count, whether a key is NULL, the {@link WordTable}, the {@link RowGroups} if a word
+ * repeats, and the {@link KeyNumbering}.
  */
 public final class KeyIndex {
     public static final int MAX_ROW_COUNT = Integer.MAX_VALUE - 64;
@@ -33,9 +33,9 @@ public final class KeyIndex {
         SectionCursor cursor = new SectionCursor(section);
         rowCount = cursor.readInt(MAX_ROW_COUNT);
         hasNullKey = cursor.readBoolean();
-        table = readTable(cursor, rowCount);
+        table = WordTables.readTable(cursor, rowCount);
         groups = cursor.readBoolean() ? RowGroups.take(cursor, rowCount) : null;
-        numbering = new KeyNumbering(contentHash, rowCount, Buffer.EMPTY, null);
+        numbering = new KeyNumbering(contentHash, rowCount, cursor);
         long lastRow = Math.max(
                 table.findLastRow(), groups == null ? WordTable.NO_ROW : RowGroups.findUnsignedMaximum(groups.rows()));
         if (lastRow >= rowCount) {
@@ -49,6 +49,7 @@ public final class KeyIndex {
                 || (keyTypes.size() == 1 && keyTypes.getFirst().getLayout() == Layout.LONG);
     }
 
+    /** Returns the count of row numbers, dead ones included. */
     public int getRowCount() {
         return rowCount;
     }
@@ -68,16 +69,5 @@ public final class KeyIndex {
 
     WordTable getTable() {
         return table;
-    }
-
-    private static WordTable readTable(SectionCursor cursor, int rowCount) {
-        boolean isDirect = cursor.readBoolean();
-        long minimumOrSeed = cursor.readLong();
-        if (isDirect) {
-            int wordCount = cursor.readInt(Integer.MAX_VALUE - 1);
-            return new DirectTable(minimumOrSeed, wordCount, cursor.take(DirectTable.getSize(wordCount)));
-        }
-        cursor.alignTo(BucketTable.BUCKET_SIZE);
-        return new BucketTable(cursor.take(BucketTable.getSize(rowCount)), rowCount, minimumOrSeed);
     }
 }

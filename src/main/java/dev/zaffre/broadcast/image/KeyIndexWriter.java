@@ -8,10 +8,6 @@ import java.util.stream.IntStream;
 
 /** Writes a {@link KeyIndex}. It works in the section itself, and needs no memory for each row. */
 public final class KeyIndexWriter implements SectionWriter {
-    /** Up to this many direct slots for each row take no more space than buckets. */
-    private static final int MAX_DIRECT_SLOTS_PER_ROW = 3;
-
-    private static final int MAX_EXTRA_DIRECT_SLOTS = 256;
 
     private static final int NULL_KEY = -1;
 
@@ -34,10 +30,7 @@ public final class KeyIndexWriter implements SectionWriter {
 
     @Override
     public long getMaxSize() {
-        return BucketTable.getSize(rowCount)
-                + 4L * MAX_EXTRA_DIRECT_SLOTS
-                + 12L * rowCount
-                + SectionCursor.MAX_OVERHEAD;
+        return WordTables.getMaxSize(rowCount) + 12L * rowCount + SectionCursor.MAX_OVERHEAD;
     }
 
     @Override
@@ -47,21 +40,13 @@ public final class KeyIndexWriter implements SectionWriter {
         WordRange range = findWordRange();
         cursor.writeLong(rowCount);
         Buffer nullKeyField = cursor.take(Long.BYTES);
-        long span = range.getMaximum() - range.getMinimum();
-        long maxSlotCount =
-                Math.min(Integer.MAX_VALUE, (long) MAX_DIRECT_SLOTS_PER_ROW * rowCount + MAX_EXTRA_DIRECT_SLOTS);
-        boolean isDirect = Long.compareUnsigned(span, maxSlotCount) < 0;
-        cursor.writeBoolean(isDirect);
-        if (isDirect) {
-            writeDirectTable(range.getMinimum(), span + 1, cursor);
-        } else {
-            writeBucketTable(cursor);
-        }
+        WordTables.writeTable(cursor, rowCount, range, this::tryInsertRows);
         nullKeyField.setLong(0, indexedRowCount < rowCount ? 1 : 0);
         cursor.writeBoolean(duplicateCount > 0);
         if (duplicateCount > 0) {
             writeGroups(RowGroups.take(cursor, rowCount));
         }
+        KeyNumbering.writeInitial(cursor);
         return cursor.getSectionSize();
     }
 
@@ -79,27 +64,6 @@ public final class KeyIndexWriter implements SectionWriter {
             range.add(Long.MAX_VALUE);
         }
         return range;
-    }
-
-    private void writeDirectTable(long minimum, long wordCount, SectionCursor cursor) {
-        cursor.writeLong(minimum);
-        cursor.writeLong(wordCount);
-        WordTable table = new DirectTable(minimum, wordCount, cursor.take(DirectTable.getSize(wordCount)));
-        tryInsertRows(table);
-    }
-
-    private void writeBucketTable(SectionCursor cursor) {
-        Buffer seedField = cursor.take(Long.BYTES);
-        cursor.alignTo(BucketTable.BUCKET_SIZE);
-        Buffer buckets = cursor.take(BucketTable.getSize(rowCount));
-        for (long seed = 0; ; seed++) {
-            WordTable table = new BucketTable(buckets, rowCount, seed);
-            if (tryInsertRows(table)) {
-                seedField.setLong(0, seed);
-                return;
-            }
-            buckets.fill((byte) 0);
-        }
     }
 
     private boolean tryInsertRows(WordTable table) {

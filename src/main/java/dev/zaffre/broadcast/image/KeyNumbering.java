@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyNumbering {
     /** Older ids are forgotten, which only makes {@link #continues} return false for them. */
-    static final int MAX_ANCESTOR_COUNT = 1024;
+    private static final int MAX_ANCESTOR_COUNT = 1024;
 
     private final long id;
     private final int count;
@@ -22,11 +22,21 @@ public final class KeyNumbering {
 
     private final @Nullable Buffer liveBitmap;
 
-    KeyNumbering(long id, int count, Buffer ancestorIds, @Nullable Buffer liveBitmap) {
+    KeyNumbering(long id, int count, SectionCursor cursor) {
         this.id = id;
         this.count = count;
-        this.ancestorIds = ancestorIds;
-        this.liveBitmap = liveBitmap;
+        ancestorIds = cursor.take((long) Long.BYTES * cursor.readInt(MAX_ANCESTOR_COUNT));
+        liveBitmap = cursor.readBoolean() ? cursor.take(Bitmaps.getSize(count)) : null;
+    }
+
+    /** Writes a numbering that continues no other. */
+    static void writeInitial(SectionCursor cursor) {
+        cursor.writeLong(0);
+        cursor.writeBoolean(false);
+    }
+
+    static long getMaxSize(int count) {
+        return (long) Long.BYTES * MAX_ANCESTOR_COUNT + Bitmaps.getSize(count);
     }
 
     /** Returns an id that two images share only if they have the same keys with the same numbers. */
@@ -57,5 +67,24 @@ public final class KeyNumbering {
     /** Returns the numbers of the keys in this table version, for {@link Bitmaps}; absent if no number is dead. */
     public @Nullable Buffer getLiveBitmap() {
         return liveBitmap;
+    }
+
+    public boolean isLive(int number) {
+        return liveBitmap == null || Bitmaps.getBit(liveBitmap, number) != 0;
+    }
+
+    /** Writes a numbering that continues this one. */
+    void writeSuccessor(SectionCursor cursor, @Nullable Buffer successorLiveBitmap) {
+        int ancestorCount = (int) (ancestorIds.size() / Long.BYTES);
+        int keptCount = Math.min(ancestorCount, MAX_ANCESTOR_COUNT - 1);
+        cursor.writeLong(keptCount + 1L);
+        for (int index = 0; index < keptCount; index++) {
+            cursor.writeLong(ancestorIds.getLong(index == 0 ? 0 : index + ancestorCount - keptCount));
+        }
+        cursor.writeLong(id);
+        cursor.writeBoolean(successorLiveBitmap != null);
+        if (successorLiveBitmap != null) {
+            successorLiveBitmap.copyTo(0, cursor.take(successorLiveBitmap.size()), 0, successorLiveBitmap.size());
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.zaffre.broadcast.image;
 
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
+import java.util.BitSet;
 import java.util.Objects;
 
 /**
@@ -15,6 +16,18 @@ record PackedArray(long address, int length, long base, int width, long mask) {
         cursor.writeLong(minimum);
         cursor.writeLong(width);
         return take(cursor, count, minimum, width);
+    }
+
+    /** Writes the count of {@code rows}, followed by an array of them in ascending order. */
+    static void writeRows(SectionCursor cursor, BitSet rows) {
+        int count = rows.cardinality();
+        cursor.writeLong(count);
+        PackedArray array = create(cursor, count, 0, rows.length());
+        int row = -1;
+        for (int index = 0; index < count; index++) {
+            row = rows.nextSetBit(row + 1);
+            array.set(index, row);
+        }
     }
 
     static PackedArray read(SectionCursor cursor, int count) {

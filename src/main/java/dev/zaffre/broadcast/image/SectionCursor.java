@@ -41,7 +41,7 @@ final class SectionCursor {
         take(Long.BYTES).setLong(0, value);
     }
 
-    @SuppressWarnings("EnumOrdinal") // No section outlives the processes of one cluster.
+    @SuppressWarnings("EnumOrdinal") // Sections outlive a release, so constants are only appended.
     void writeEnum(Enum<?> constant) {
         writeLong(constant.ordinal());
     }

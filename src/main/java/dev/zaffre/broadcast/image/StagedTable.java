@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.image;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
@@ -45,12 +46,8 @@ public final class StagedTable implements AutoCloseable {
         final Type type;
         final StagingFile file;
 
-        /** For each word of the non-NULL values, unless they are strings. */
-        final List<WordRange> wordRanges = List.of(new WordRange(), new WordRange());
-
+        final ColumnProfile profile = new ColumnProfile();
         Buffer frames = Buffer.EMPTY;
-        long rawSize;
-        boolean mayHaveNulls;
 
         /** The offset in {@code file} of the {@link SymbolTable} of each source whose strings are compressed. */
         final Map<Integer, Long> symbolOffsetsBySource = new HashMap<>();
@@ -81,7 +78,8 @@ public final class StagedTable implements AutoCloseable {
 
     /** Returns the bytes of an index and of the values as they were appended, where a string takes 4 more than its length. */
     public long estimateImageSize() {
-        return columns.stream().mapToLong(column -> column.rawSize).sum() + (long) INDEX_BYTES_PER_ROW * rowCount;
+        return columns.stream().mapToLong(column -> column.profile.getRawSize()).sum()
+                + (long) INDEX_BYTES_PER_ROW * rowCount;
     }
 
     public List<ColumnBounds> listBounds() {
@@ -110,15 +108,7 @@ public final class StagedTable implements AutoCloseable {
             offsets.add(column.file.getSize());
             column.file.append(
                     BatchEncoder.getMaxEncodedSize(columnBatch), target -> encoder.encode(columnBatch, target));
-            column.rawSize += values.getLayout() == Layout.STRING
-                    ? 4L * count + values.sumStringLengths(count)
-                    : 8L * values.getWordCount() * count;
-            column.mayHaveNulls |= values.nulls() != null;
-            if (values.getLayout() != Layout.STRING) {
-                for (int wordIndex = 0; wordIndex < values.getWordCount(); wordIndex++) {
-                    column.wordRanges.get(wordIndex).addWords(values, count, wordIndex);
-                }
-            }
+            column.profile.addValues(values, count);
         }
         blocks.add(new Block(batch.sourceId(), count, offsets));
         rowCount = Math.addExact(rowCount, count);
@@ -189,39 +179,31 @@ public final class StagedTable implements AutoCloseable {
         }
     }
 
-    Type getType(int columnIndex) {
+    public Type getType(int columnIndex) {
         return columns.get(columnIndex).type;
     }
 
-    long getRawSize(int columnIndex) {
-        return columns.get(columnIndex).rawSize;
-    }
-
     WordRange getWordRange(int columnIndex, int wordIndex) {
-        return columns.get(columnIndex).wordRanges.get(wordIndex);
+        return columns.get(columnIndex).profile.getWordRange(wordIndex);
     }
 
-    boolean mayHaveNulls(int columnIndex) {
-        return columns.get(columnIndex).mayHaveNulls;
-    }
-
-    int countCompressedSources(int columnIndex) {
-        return columns.get(columnIndex).symbolOffsetsBySource.size();
-    }
-
-    /** Returns the {@link SymbolTable} of a source's strings; absent if they are not compressed. */
-    @Nullable
-    Buffer findSymbols(int columnIndex, int sourceId) {
+    ColumnSource getColumn(int columnIndex) {
         StagedColumn column = columns.get(columnIndex);
-        Long offset = column.symbolOffsetsBySource.get(sourceId);
-        return offset == null ? null : column.frames.slice(offset, SymbolTable.SIZE);
+        return new ColumnSource(
+                column.type,
+                rowCount,
+                column.profile,
+                Maps.transformValues(
+                        column.symbolOffsetsBySource, offset -> column.frames.slice(offset, SymbolTable.SIZE)),
+                memory,
+                visitor -> visitBatches(List.of(columnIndex), visitor));
     }
 
     int getMaxBatchSize() {
         return maxBatchSize;
     }
 
-    MemoryContext createScratchMemory() {
+    public MemoryContext createScratchMemory() {
         return memory.createChild();
     }
 
@@ -238,6 +220,7 @@ public final class StagedTable implements AutoCloseable {
                     return false;
                 }
                 firstRow += block.rowCount();
+                Throttle.pauseIfDue();
             }
             return true;
         }

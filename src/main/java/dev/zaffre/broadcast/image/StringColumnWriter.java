@@ -21,21 +21,17 @@ final class StringColumnWriter {
 
     private static final long MIN_COMPRESSED_COLUMN_SIZE = 1 << 20;
 
-    private final StagedTable table;
-    private final int columnIndex;
-    private final List<Integer> columnIndexes;
+    private final ColumnSource source;
     private final SectionCursor cursor;
     private final int rowCount;
     private final WordRange lengthRange = new WordRange();
     private final List<Buffer> sample = new ArrayList<>();
     private long byteCount;
 
-    StringColumnWriter(StagedTable table, int columnIndex, SectionCursor cursor) {
-        this.table = table;
-        this.columnIndex = columnIndex;
+    StringColumnWriter(ColumnSource source, SectionCursor cursor) {
+        this.source = source;
         this.cursor = cursor;
-        columnIndexes = List.of(columnIndex);
-        rowCount = table.getRowCount();
+        rowCount = source.rowCount();
     }
 
     /** Bounds every encoding, because the raw size of a string is 4 bytes more than its length. */
@@ -46,15 +42,15 @@ final class StringColumnWriter {
     }
 
     void write() {
-        try (MemoryContext memory = table.createScratchMemory()) {
-            boolean hasCompressedRows = table.countCompressedSources(columnIndex) > 0;
+        try (MemoryContext memory = source.memory().createChild()) {
+            boolean hasCompressedRows = !source.symbolsBySource().isEmpty();
             if (!hasCompressedRows && tryWriteDictionary(memory)) {
                 return;
             }
             ByteArena sampleBytes = new ByteArena(memory);
-            table.visitBatches(columnIndexes, (batch, firstRow) -> {
+            source.visitBatches((batch, firstRow) -> {
                 analyzeStrings(batch.getColumn(0), batch.rowCount());
-                if (table.findSymbols(columnIndex, batch.sourceId()) == null) {
+                if (source.symbolsBySource().get(batch.sourceId()) == null) {
                     sampleStrings(batch.getColumn(0), batch.rowCount(), firstRow, sampleBytes);
                 }
                 return true;
@@ -74,7 +70,7 @@ final class StringColumnWriter {
         // The width of a code is known only at the end, so the codes wait in the section, past their final location.
         Buffer wideCodes = cursor.peekRemaining().slice(Buffer.PADDING, 2L * rowCount);
         long[] writtenSize = {0};
-        boolean fits = table.visitBatches(columnIndexes, (batch, firstRow) -> {
+        boolean fits = source.visitBatches((batch, firstRow) -> {
             writtenSize[0] += 2L * batch.rowCount();
             return internStrings(batch.getColumn(0), batch.rowCount(), dictionary, wideCodes, firstRow);
         });
@@ -105,7 +101,7 @@ final class StringColumnWriter {
     }
 
     private void writeDictionaryStrings(Dictionary dictionary) {
-        Vector strings = dictionary.asVector(table.getType(columnIndex));
+        Vector strings = dictionary.asVector(source.type());
         analyzeStrings(strings, dictionary.getSize());
         cursor.writeLong(dictionary.getSize());
         StringArray.Writer writer = new StringArray.Writer(cursor, dictionary.getSize(), 0, byteCount);
@@ -141,7 +137,7 @@ final class StringColumnWriter {
     private void writeStrings() {
         cursor.writeEnum(Encoding.STRINGS);
         StringArray.Writer writer = new StringArray.Writer(cursor, rowCount, (int) lengthRange.getMinimum(), byteCount);
-        table.visitBatches(columnIndexes, (batch, _) -> {
+        source.visitBatches((batch, _) -> {
             writer.append(batch.getColumn(0), batch.rowCount(), null);
             return true;
         });
@@ -155,8 +151,8 @@ final class StringColumnWriter {
         StringArray.Writer writer =
                 new StringArray.Writer(cursor, rowCount, 0, SymbolEncoder.MAX_EXPANSION * byteCount);
         List<CompressedStrings.RowRange> ranges = new ArrayList<>();
-        table.visitBatches(columnIndexes, (batch, firstRow) -> {
-            Buffer scanSymbols = table.findSymbols(columnIndex, batch.sourceId());
+        source.visitBatches((batch, firstRow) -> {
+            Buffer scanSymbols = source.symbolsBySource().get(batch.sourceId());
             Buffer symbols = scanSymbols == null ? encoderSymbols : scanSymbols;
             if (ranges.isEmpty() || !ranges.getLast().symbols().equals(symbols)) {
                 ranges.add(new CompressedStrings.RowRange(firstRow, symbols));

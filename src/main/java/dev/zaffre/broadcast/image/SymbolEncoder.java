@@ -38,7 +38,7 @@ final class SymbolEncoder {
 
     private final short[] slotMatches = new short[1 << SLOT_BITS];
 
-    private SymbolEncoder(List<Symbol> candidates) {
+    SymbolEncoder(List<Symbol> candidates) {
         Arrays.fill(byteMatches, ESCAPE_MATCH);
         for (int index = 0; index < candidates.size() && symbols.size() < SymbolTable.ESCAPE; index++) {
             addSymbol(candidates.get(index));

@@ -3,6 +3,7 @@ package dev.zaffre.broadcast.image;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Decompresses strings whose bytes are codes of symbols of 1 to 8 bytes, as in FSST (Boncz, Neumann and Leis, 2020).
@@ -28,6 +29,14 @@ final class SymbolTable {
             target.setLong(code, symbols.get(code).word());
             target.setByte(LENGTHS_OFFSET + code, (byte) (symbols.get(code).length() - 1));
         }
+    }
+
+    /** Returns the symbol of each code. An unused code stands for a zero byte. */
+    static List<Symbol> readSymbols(long tableAddress) {
+        return IntStream.range(0, ESCAPE)
+                .mapToObj(code ->
+                        new Symbol(NativeMemory.getLong(tableAddress + 8L * code), getLength(tableAddress, code)))
+                .toList();
     }
 
     static long getMaxDecodedLength(long tableAddress, long codesAddress, int codeCount) {

@@ -1,11 +1,15 @@
 package dev.zaffre.broadcast.image;
 
 import dev.zaffre.memory.Buffer;
-import java.util.function.LongConsumer;
 
 /** Maps 64-bit key words to the first row that has each. Only the builder inserts; lookups are thread-safe. */
 sealed interface WordTable permits DirectTable, BucketTable {
     int NO_ROW = -1;
+
+    @FunctionalInterface
+    interface EntryVisitor {
+        void visitEntry(long word, int row);
+    }
 
     /** Stores the row of each of the first {@code count} of {@code words}, or {@link #NO_ROW}, in {@code rows}. */
     void findRows(long[] words, int count, int[] rows, ProbeScratch scratch);
@@ -16,8 +20,8 @@ sealed interface WordTable permits DirectTable, BucketTable {
      */
     int insertWords(long[] words, int[] rows, int count, ProbeScratch scratch);
 
-    /** Calls {@code action} with the word of each entry whose row is in {@code rowBitmap}. */
-    void forEachWord(Buffer rowBitmap, LongConsumer action);
+    /** Visits each entry whose row is in {@code rowBitmap}. */
+    void visitEntries(Buffer rowBitmap, EntryVisitor visitor);
 
     /** Returns the largest row of any entry, or {@link #NO_ROW}. A malformed table has one beyond its image. */
     long findLastRow();

@@ -2,6 +2,7 @@ package dev.zaffre.broadcast.join;
 
 import dev.zaffre.broadcast.image.Bitmaps;
 import dev.zaffre.broadcast.image.Image;
+import dev.zaffre.broadcast.image.KeyNumbering;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
@@ -79,10 +80,11 @@ final class ImageRowsOperator implements Operator {
 
     private int findNextRows() {
         int endRow = nextRow + Math.min(rows.length, image.index().getRowCount() - nextRow);
+        KeyNumbering numbering = image.index().getNumbering();
         int count = 0;
         for (int row = nextRow; row < endRow; row++) {
             rows[count] = row;
-            count += Bitmaps.getBit(matchedRows, row) ^ skippedBit;
+            count += numbering.isLive(row) ? Bitmaps.getBit(matchedRows, row) ^ skippedBit : 0;
         }
         nextRow = endRow;
         return count;

@@ -3,6 +3,7 @@ package dev.zaffre.broadcast.join;
 import dev.zaffre.broadcast.image.Bitmaps;
 import dev.zaffre.broadcast.image.Image;
 import dev.zaffre.broadcast.image.KeyFilter;
+import dev.zaffre.broadcast.image.KeyNumbering;
 import dev.zaffre.broadcast.image.RowGroups;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.memory.Buffer;
@@ -31,14 +32,16 @@ record RowSelection(
 
     private static final int MIN_KEY_FILTER_REDUCTION = 4;
 
-    /** Evaluates {@code filter} for every row. Only the result stays allocated in {@code memory}. */
+    /** Evaluates {@code filter} for every live row. Only the result stays allocated in {@code memory}. */
     static RowSelection compute(Image image, List<Type> imageTypes, Expression filter, MemoryContext memory) {
         int rowCount = image.index().getRowCount();
         Buffer rowBitmap = memory.allocateZeroed(Bitmaps.getSize(rowCount));
         int selectedCount;
         try (MemoryContext scratchMemory = memory.createChild()) {
             selectedCount = selectRows(
-                    new PairFilter(filter, List.of(), imageTypes, image, scratchMemory), rowCount, rowBitmap);
+                    new PairFilter(filter, List.of(), imageTypes, image, scratchMemory),
+                    image.index().getNumbering(),
+                    rowBitmap);
         }
         RowGroups allGroups = image.index().getGroups();
         RowSelection selection;
@@ -58,22 +61,25 @@ record RowSelection(
         return groups != null || rowBitmap != null;
     }
 
-    private static int selectRows(PairFilter filter, int rowCount, Buffer rowBitmap) {
+    private static int selectRows(PairFilter filter, KeyNumbering numbering, Buffer rowBitmap) {
+        int rowCount = numbering.getCount();
         int[] rows = new int[Math.min(BATCH_SIZE, rowCount)];
         int selectedCount = 0;
         for (int firstRow = 0; firstRow < rowCount; firstRow += Math.min(BATCH_SIZE, rowCount - firstRow)) {
             int count = Math.min(BATCH_SIZE, rowCount - firstRow);
-            fillAscending(rows, firstRow, count);
-            count = filter.retainImageRows(rows, count);
+            count = filter.retainImageRows(rows, listLiveRows(numbering, firstRow, count, rows));
             Bitmaps.setBits(rowBitmap, rows, count);
             selectedCount += count;
         }
         return selectedCount;
     }
 
-    private static void fillAscending(int[] rows, int firstRow, int count) {
-        for (int index = 0; index < count; index++) {
-            rows[index] = firstRow + index;
+    private static int listLiveRows(KeyNumbering numbering, int firstRow, int count, int[] rows) {
+        int liveCount = 0;
+        for (int row = firstRow; row < firstRow + count; row++) {
+            rows[liveCount] = row;
+            liveCount += numbering.isLive(row) ? 1 : 0;
         }
+        return liveCount;
     }
 }

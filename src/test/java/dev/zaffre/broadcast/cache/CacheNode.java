@@ -1,6 +1,9 @@
 package dev.zaffre.broadcast.cache;
 
 import dev.zaffre.broadcast.cache.SectionId.IndexSummary;
+import dev.zaffre.broadcast.image.Throttle;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
@@ -10,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A section cache on a loopback transport. A section's view is its Buffer. */
-public final class CacheNode implements AutoCloseable {
+public final class CacheNode implements SectionFormat, AutoCloseable {
     final Transport transport = TestNodes.startTransport("worker");
     final LongAdder sentBytes = new LongAdder();
     final LongAdder receivedBytes = new LongAdder();
@@ -20,7 +23,8 @@ public final class CacheNode implements AutoCloseable {
 
     public CacheNode(Path directory) {
         SectionCache.Limits limits = new SectionCache.Limits(1 << 30, 0, Duration.ZERO, Duration.ZERO);
-        cache = new SectionCache(directory, limits, new SectionDownloader(transport, receivedBytes));
+        cache = new SectionCache(
+                directory, limits, new SectionDownloader(transport, receivedBytes), this, new Throttle(1));
         new SectionServer(transport, cache, sentBytes).registerHandlers();
         new RouteServer(List::of, 1).registerHandlers(transport);
     }
@@ -29,10 +33,12 @@ public final class CacheNode implements AutoCloseable {
         SectionId id = new SectionId(
                 "image",
                 true,
-                new IndexSummary(0, 0, true),
+                new IndexSummary(0, 0, true, true),
                 "section",
+                null,
                 file.getContentHash(),
-                file.getBuffer().size());
+                file.getBuffer().size(),
+                null);
         cache.addSection(id, file, pool);
         return id;
     }
@@ -43,7 +49,17 @@ public final class CacheNode implements AutoCloseable {
     }
 
     SectionCache.Reference acquire(SectionId id, SectionOrigin origin) {
-        return cache.acquire(id, origin, pool, (bytes, _) -> bytes);
+        return cache.acquire(id, origin, pool);
+    }
+
+    @Override
+    public Object openSection(SectionId id, Buffer content, MemoryContext memory) {
+        return content;
+    }
+
+    @Override
+    public SectionFile applyPatch(SectionId id, Buffer base, Buffer patch, MemoryContext memory) {
+        throw new UnsupportedOperationException("The " + id + " has no patch");
     }
 
     @Override

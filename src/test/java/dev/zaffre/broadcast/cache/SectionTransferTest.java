@@ -20,7 +20,6 @@ import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,7 +56,7 @@ class SectionTransferTest {
     private SectionId id;
 
     @BeforeEach
-    void createSection() throws IOException {
+    void createSection() {
         source = startNode();
         file = SectionFile.write(directory, SIZE, buffer -> {
             Random random = new Random(1);
@@ -109,7 +108,7 @@ class SectionTransferTest {
     }
 
     @Test
-    void compressibleChunksTravelCompressed() throws IOException {
+    void compressibleChunksTravelCompressed() {
         replaceSectionByCompressibleOne();
         relay.close();
         CacheNode child = startNode();
@@ -122,7 +121,7 @@ class SectionTransferTest {
     }
 
     @Test
-    void relayForwardsThePayloadThatItReceived() throws IOException {
+    void relayForwardsThePayloadThatItReceived() {
         replaceSectionByCompressibleOne();
         serveChunks(index -> CompletableFuture.completedFuture(copyChunk(index)));
 
@@ -245,7 +244,7 @@ class SectionTransferTest {
         references.forEach(SectionCache.Reference::close);
     }
 
-    private void replaceSectionByCompressibleOne() throws IOException {
+    private void replaceSectionByCompressibleOne() {
         file = SectionFile.write(directory, SIZE, buffer -> {
             LongStream.range(0, SIZE / 8).forEach(index -> buffer.setLong(index, index));
             return SIZE;
@@ -259,7 +258,7 @@ class SectionTransferTest {
                 .connect(node.transport.getAddress())
                 .call(
                         SectionProtocol.GET_CHUNK,
-                        new SectionProtocol.ChunkRequest(id, origin, 0),
+                        new SectionProtocol.ChunkRequest(id, origin, 0, true),
                         Unpooled.EMPTY_BUFFER,
                         Priority.BULK,
                         Duration.ofSeconds(30))

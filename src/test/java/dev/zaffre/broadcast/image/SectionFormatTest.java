@@ -121,7 +121,7 @@ class SectionFormatTest {
         Buffer allRows = memory.allocate(Bitmaps.getSize(rowCount));
         allRows.fill((byte) -1);
         LongStream.Builder words = LongStream.builder();
-        index.getTable().forEachWord(allRows, words);
+        index.getTable().visitEntries(allRows, (word, _) -> words.accept(word));
         assertThat(words.build().sorted().toArray())
                 .isEqualTo(Arrays.stream(keys).sorted().toArray());
     }

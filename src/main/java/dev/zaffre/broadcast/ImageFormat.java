@@ -1,0 +1,45 @@
+package dev.zaffre.broadcast;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.broadcast.cache.SectionFile;
+import dev.zaffre.broadcast.cache.SectionFormat;
+import dev.zaffre.broadcast.cache.SectionId;
+import dev.zaffre.broadcast.image.ColumnPatch;
+import dev.zaffre.broadcast.image.ColumnSection;
+import dev.zaffre.broadcast.image.IndexPatch;
+import dev.zaffre.broadcast.image.KeyIndex;
+import dev.zaffre.broadcast.image.SectionWriter;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Connects the section cache with the encodings of indexes and columns. {@code loadCount} counts the opened indexes. */
+record ImageFormat(Path directory, LongAdder loadCount) implements SectionFormat {
+    /** Returns a {@link KeyIndex} or a {@link ColumnSection}. */
+    @Override
+    public Object openSection(SectionId id, Buffer content, MemoryContext memory) {
+        if (id.type() != null) {
+            return new ColumnSection(content, id.type(), memory);
+        }
+        loadCount.increment();
+        return new KeyIndex(content, id.contentHash());
+    }
+
+    @Override
+    public SectionFile applyPatch(SectionId id, Buffer base, Buffer patch, MemoryContext memory) {
+        Type type = id.type();
+        if (type != null) {
+            return writeFile(
+                    new ColumnPatch(new ColumnSection(base, type, memory), patch, type, memory).createColumnWriter());
+        }
+        KeyIndex baseIndex = new KeyIndex(base, requireNonNull(id.patch()).baseHash());
+        return writeFile(new IndexPatch(baseIndex, patch).createIndexWriter(memory));
+    }
+
+    SectionFile writeFile(SectionWriter writer) {
+        return SectionFile.write(directory, writer.getMaxSize(), writer::write);
+    }
+}

@@ -1,0 +1,131 @@
+package dev.zaffre.broadcast;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.broadcast.StoreCluster.Worker;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a new version of a table costs the workers that hold the previous one. */
+class TableChangeTest {
+    private static final List<Integer> KEY = List.of(0);
+
+    @TempDir
+    Path root;
+
+    private StoreCluster cluster;
+    private TestTable table;
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onePercentOfChangedRowsSendsAtMostFivePercent(boolean hasLongText) {
+        startCluster(Map.of(), hasLongText);
+        long imageBytes = cluster.sumMetric("received_bytes");
+
+        verifyJoins(createNextVersion());
+
+        assertThat(cluster.sumMetric("received_bytes") - imageBytes).isBetween(1L, imageBytes / 20);
+    }
+
+    @Test
+    void unchangedRowsInAnotherOrderShareEverySection() {
+        startCluster(Map.of(), false);
+        long imageBytes = cluster.sumMetric("received_bytes");
+
+        verifyJoins(TestTable.create(cluster, table.types(), table.rows().reversed()));
+
+        assertThat(cluster.sumMetric("received_bytes")).isEqualTo(imageBytes);
+        assertThat(cluster.workers).allMatch(worker -> worker.getMetric("loads") == 1);
+    }
+
+    @Test
+    void preparedVersionNeedsNoBuildOrTransferOnAnotherCoordinator() {
+        startCluster(Map.of(), false);
+        TestTable next = createNextVersion();
+
+        cluster.prepareVersion(next);
+
+        assertThat(cluster.directory.isUniqueKey(TestTable.NAME, next.version(), List.of("c0")))
+                .isTrue();
+        assertThat(cluster.directory.acquire(List.of(next.createSpec(KEY)))).isCompleted();
+        long receivedBytes = cluster.sumMetric("received_bytes");
+        verifyJoins(next);
+        assertThat(cluster.sumMetric("received_bytes")).isEqualTo(receivedBytes);
+    }
+
+    @Test
+    void failedPreparationLeavesTheBuildToTheFirstQuery() {
+        startCluster(Map.of(), false);
+        TestTable next = createNextVersion();
+        cluster.runPermission = CompletableFuture.failedFuture(new ZaffreException(ErrorCode.BUSY, "no memory"));
+
+        cluster.prepareVersion(next);
+
+        cluster.runPermission = CompletableFuture.completedFuture(null);
+        verifyJoins(next);
+    }
+
+    @Test
+    void outdatedVersionIsDeletedBelowTheDiskLimit() {
+        startCluster(Map.of("broadcast.retention", "0"), false);
+        Worker worker = cluster.listWorkersExcept(cluster.findSource(cluster.acquireDescriptor(table.createSpec(KEY))))
+                .getFirst();
+        TestTable next = createNextVersion();
+
+        verifyJoins(next);
+
+        long expectedBytes = cluster.acquireDescriptor(next.createSpec(KEY)).listSections().stream()
+                .skip(1)
+                .mapToLong(section -> section.id().size())
+                .sum();
+        waitUntil("only the new version is left", () -> worker.getGauge("mapped_bytes") == expectedBytes);
+    }
+
+    private void startCluster(Map<String, String> settings, boolean hasLongText) {
+        cluster = new StoreCluster(root, 3, 4096, StoreCluster.UNLIMITED, settings);
+        TestTable products = TestTable.createProducts(cluster, 10_000);
+        String suffix = hasLongText ? " is a long text that compresses well".repeat(4) : "";
+        table = TestTable.create(
+                cluster,
+                products.types(),
+                products.rows().stream()
+                        .map(row -> List.of(row.get(0), row.get(1), row.get(2) + suffix))
+                        .toList());
+        verifyJoins(table);
+    }
+
+    /** Updates, deletes or inserts one row in a hundred, and shuffles the rows. */
+    private TestTable createNextVersion() {
+        List<List<Object>> rows = new ArrayList<>(table.rows());
+        for (int row = 0; row < rows.size(); row += 100) {
+            rows.set(
+                    row,
+                    List.of(row % 200 == 0 ? rows.get(row).getFirst() : (long) row, "new category", "new name " + row));
+        }
+        Collections.shuffle(rows, new Random(1));
+        return TestTable.create(cluster, table.types(), rows);
+    }
+
+    private void verifyJoins(TestTable version) {
+        ImageDescriptor descriptor = cluster.acquireDescriptor(version.createSpec(KEY));
+        cluster.workers.forEach(worker -> version.verifyJoin(worker, descriptor));
+    }
+}
