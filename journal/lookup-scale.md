@@ -44,6 +44,8 @@ time, half of it Parquet decoding, and most of the rest is JVM start-up and comp
   turn rows into absent keys without an error. A cluster node answers `MOVED` instead.
 - **`HMGET`, then `HGETALL` for replies without any value.** `HMGET` cannot tell a missing hash from missing fields. `EXISTS`
   as the second step would return a row of NULLs that never existed if the hash is written between the two.
+- **`HELLO` ends each pipeline**, because a demoted primary keeps its connections and answers with old rows. `ROLE` and `INFO` would
+  fail for a user who may only read, and a check at connection time misses the demotion.
 - **Fields go through the engine's `CAST`**, so there is one syntax for text. The failing row is searched only after an error.
 
 The tests pass against Redis 7.0.15, and `RedisSourceTest` also against Valkey 9.1.0.

@@ -6,8 +6,10 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.RedisException;
 import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.output.GenericMapOutput;
 import io.lettuce.core.output.ValueListOutput;
 import io.lettuce.core.protocol.AsyncCommand;
 import io.lettuce.core.protocol.Command;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,10 +30,15 @@ import org.jspecify.annotations.Nullable;
  * fields, so a second pipeline reads such keys with HGETALL. Each row comes from one command, and so is consistent.
  */
 final class HashReader {
+    private static final int PROTOCOL_VERSION = 3;
+
     private final StatefulConnection<byte[], byte[]> connection;
     private final List<byte[]> fieldNames;
+    private final boolean checksRole;
 
-    HashReader(StatefulConnection<byte[], byte[]> connection, List<String> fieldNames) {
+    /** With {@code checksRole}, a pipeline fails unless the server is still a primary after its last read. */
+    HashReader(StatefulConnection<byte[], byte[]> connection, List<String> fieldNames, boolean checksRole) {
+        this.checksRole = checksRole;
         this.connection = connection;
         this.fieldNames = fieldNames.stream().map(name -> name.getBytes(UTF_8)).toList();
     }
@@ -85,12 +93,31 @@ final class HashReader {
             commands.add(new AsyncCommand<>(
                     new Command<>(type, new ValueListOutput<>(ByteArrayCodec.INSTANCE), commandArguments)));
         }
+        List<AsyncCommand<byte[], byte[], ?>> pipeline = new ArrayList<>(commands);
+        CompletableFuture<?> roleCheck =
+                checksRole ? appendRoleCheck(pipeline) : CompletableFuture.completedFuture(null);
         // A cluster's client blocks here while it connects to a node, which on its own event loop is a deadlock.
-        return CompletableFuture.runAsync(() -> connection.dispatch(commands), Thread::startVirtualThread)
+        return CompletableFuture.runAsync(() -> connection.dispatch(pipeline), Thread::startVirtualThread)
+                .thenCompose(_ -> roleCheck)
                 .thenCompose(_ -> Futures.whenAllEnd(commands)
                         .handle((_, _) -> IntStream.range(0, keys.size())
                                 .mapToObj(index -> getReply(commands.get(index), keys.get(index)))
                                 .toList()));
+    }
+
+    /** A demoted primary keeps its connections and its old rows. Unlike ROLE and INFO, HELLO needs no permission. */
+    private static CompletableFuture<?> appendRoleCheck(List<AsyncCommand<byte[], byte[], ?>> pipeline) {
+        AsyncCommand<byte[], byte[], Map<byte[], Object>> hello = new AsyncCommand<>(new Command<>(
+                CommandType.HELLO,
+                new GenericMapOutput<>(ByteArrayCodec.INSTANCE),
+                new CommandArgs<>(ByteArrayCodec.INSTANCE).add(PROTOCOL_VERSION)));
+        pipeline.add(hello);
+        return hello.thenAccept(properties -> properties.forEach((name, value) -> {
+            if (new String(name, UTF_8).equals("role") && !new String((byte[]) value, UTF_8).equals("master")) {
+                throw new RedisException(
+                        "the server is a replica, whose rows may be outdated; expected the primary, or \"allow_replica\": true");
+            }
+        }));
     }
 
     private static List<byte @Nullable []> getReply(CompletableFuture<List<byte[]>> command, byte[] key) {

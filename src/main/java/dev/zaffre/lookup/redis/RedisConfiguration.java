@@ -30,16 +30,26 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code lookup.redis_file}.
  *
  * @param endpoints one server, or some nodes of a cluster
+ * @param allowReplica whether the one server may be a replica, whose rows can be outdated
  * @param caFile the certificates that sign those of the servers; absent for the JVM's trust store
  */
 public record RedisConfiguration(
-        List<RedisURI> endpoints, boolean cluster, @Nullable Path caFile, List<RedisTable> tables) {
+        List<RedisURI> endpoints,
+        boolean cluster,
+        boolean allowReplica,
+        @Nullable Path caFile,
+        List<RedisTable> tables) {
     private static final long DEFAULT_ROW_COUNT = 1_000_000;
     private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((\\d{1,2}), *(\\d{1,2})\\)");
+
+    /** A URI parser would take the part of a password before a delimiter for the host, which errors name. */
+    private static final Pattern ENDPOINT =
+            Pattern.compile("rediss?://([^@/?#]*@)?([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d+)?(/\\d*)?");
 
     private record FileContent(
             @Nullable List<@Nullable String> endpoints,
             boolean cluster,
+            boolean allowReplica,
             @Nullable String caFile,
             @Nullable List<@Nullable TableEntry> tables) {}
 
@@ -83,6 +93,10 @@ public record RedisConfiguration(
             throw new IllegalArgumentException(
                     "endpoints has " + endpoints.size() + " URIs; expected 1, or more with \"cluster\": true");
         }
+        if (content.cluster() && endpoints.stream().anyMatch(endpoint -> endpoint.getDatabase() != 0)) {
+            throw new IllegalArgumentException(
+                    "endpoints names a database, but with \"cluster\": true only database 0 can be read");
+        }
         Path caFile = content.caFile() == null ? null : file.resolveSibling(content.caFile());
         if (caFile != null && !Files.isReadable(caFile)) {
             throw new IllegalArgumentException("cannot read ca_file " + caFile);
@@ -91,12 +105,14 @@ public record RedisConfiguration(
                 .map(entry -> parseTable(requireField(entry, "tables")))
                 .toList();
         requireDistinct(tables.stream().map(RedisTable::name).toList(), "table");
-        return new RedisConfiguration(List.copyOf(endpoints), content.cluster(), caFile, tables);
+        return new RedisConfiguration(
+                List.copyOf(endpoints), content.cluster(), content.allowReplica(), caFile, tables);
     }
 
     private static RedisURI parseEndpoint(String text, int index) {
-        String expectation = "endpoints[" + index + "] is not redis[s]://[[USER]:PASSWORD@]HOST[:PORT][/DATABASE]";
-        if (!text.startsWith("redis://") && !text.startsWith("rediss://")) {
+        String expectation = "endpoints[" + index + "] is not redis[s]://[[USER]:PASSWORD@]HOST[:PORT][/DATABASE]"
+                + "; percent-encode special characters in the password, such as # as %23";
+        if (!ENDPOINT.matcher(text).matches()) {
             throw new IllegalArgumentException(expectation);
         }
         try {

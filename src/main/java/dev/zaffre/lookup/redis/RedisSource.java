@@ -74,8 +74,11 @@ public final class RedisSource implements LookupSource {
         Projection projection = request.projection();
         HashDecoder decoder = new HashDecoder(findTable(projection), projection.columns(), keys, memory);
         CompletableFuture<StatefulConnection<byte[], byte[]>> connection = connector.getConnection();
+        // A replica in a cluster redirects every read to its primary.
+        boolean checksRole = !configuration.cluster() && !configuration.allowReplica();
         return connection
-                .thenCompose(open -> new HashReader(open, decoder.listFieldNames()).readHashes(decoder.getRedisKeys()))
+                .thenCompose(open ->
+                        new HashReader(open, decoder.listFieldNames(), checksRole).readHashes(decoder.getRedisKeys()))
                 .orTimeout(Math.max(timeout.toNanos(), MIN_CONNECTION_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {

@@ -23,8 +23,8 @@ class HashReaderTest {
                         new Class<?>[] {StatefulConnection.class},
                         (_, _, _) -> nodeConnection.join());
 
-        CompletableFuture<?> hashes =
-                new HashReader(blockingConnection, List.of("name")).readHashes(List.of("p:1".getBytes(UTF_8)));
+        CompletableFuture<?> hashes = new HashReader(blockingConnection, List.of("name"), /* checksRole= */ false)
+                .readHashes(List.of("p:1".getBytes(UTF_8)));
 
         assertThat(hashes).isNotDone();
         nodeConnection.completeExceptionally(new IllegalStateException("Connection refused"));

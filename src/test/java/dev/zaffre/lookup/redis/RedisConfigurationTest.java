@@ -28,6 +28,12 @@ class RedisConfigurationTest {
             @127                 | ^@127                    | endpoints[0] is not redis[s]://
             :1"]                 | :1", "redis://b"]        | endpoints has 2 URIs; expected 1, or more with "cluster": true
             "redis://:hunter2    | hunter2                  | malformed JSON
+            @127                 | #x@127                   | percent-encode special characters
+            @127                 | ?x@127                   | percent-encode special characters
+            @127                 | /1@127                   | percent-encode special characters
+            :hunter2             | :x@hunter2               | percent-encode special characters
+            @127.0.0.1:1         | ''                       | endpoints[0] is not redis[s]://
+            :1"]                 | :1/2"], "cluster": true  | only database 0 can be read
             "tables"             | "tabels"                 | unknown field 'tabels'
             "tables"             | "ca_file": "x", "tables" | cannot read ca_file
             "key_prefix": "t:",  | ''                       | missing key_prefix of table t

@@ -141,6 +141,27 @@ class RedisSourceTest {
     }
 
     @Test
+    void aDemotedPrimaryIsNotReadUntilItIsPromoted() throws IOException {
+        RedisServer server = startServer();
+        server.runCommands("HSET p:1 age 1\nACL SETUSER reader on >a#b?c ~* +hmget +hgetall");
+        String endpoints = "\"endpoints\": [\"redis://reader:a%23b%3Fc@127.0.0.1:" + server.port + "\"]";
+        startService(endpoints, Map.of("lookup.timeout", "1s"));
+        waitUntil("the client has connected", this::canLookUp);
+
+        // Without the new primary's password, the replica keeps its old rows.
+        server.runCommands("REPLICAOF 127.0.0.1 " + startServer().port);
+        assertLookupFails(List.of(1L), "age", "the server is a replica");
+        LookupService refusingService = service;
+        startService(endpoints + ", \"allow_replica\": true", Map.of());
+        assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(1L));
+        service.close();
+        service = refusingService;
+
+        server.runCommands("REPLICAOF NO ONE");
+        waitUntil("the promoted server is read", this::canLookUp);
+    }
+
+    @Test
     void aShortTimeoutDoesNotFailTheOtherRequestsOfTheConnection() throws IOException {
         startServerAndService().runCommands("CLIENT PAUSE 300");
         LookupRequest request = new LookupRequest(new Projection("profiles", Type.BIGINT, List.of()), 0, true);
@@ -267,7 +288,7 @@ class RedisSourceTest {
 
     private boolean canLookUp() {
         try {
-            return joinProfiles(List.of(1L), "name").isEmpty();
+            return joinProfiles(List.of(0L), "name").isEmpty();
         } catch (ZaffreException _) {
             return false;
         }
