@@ -9,6 +9,15 @@
 | Browsers on loopback | `Host` and `Origin` checks. | Requiring a JSON content type, which breaks `curl -d`. |
 | Nodes under TLS | The server's certificate, then the secret. | Client certificates: each command would need a key. |
 
+## Defaults
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Off loopback without TLS | The node does not start unless `tls.allow_plaintext` is set. | A warning, which nobody reads; a generated certificate, which no client could verify. |
+| Private files | `umask 077` in the launcher, and mode 700 on the directories that a node itself creates, also at each start. | Changing the mode of `--directory` or `--state-dir`, which may be `/tmp` or a volume of another owner. |
+| Formulas in CSV | An apostrophe in files that the shell opens; the standard output stays exact. | Also escaping output that is redirected to a `.csv` file: our own `shard-oracle.py` reads exact values that way. |
+| A Redis password with a delimiter | The URI is refused at startup. | Scrubbing errors: the parser had already taken a part of the password for the host name. |
+
 ## What TLS costs an export
 
 `bench export` of E1 on `small` (2.0M rows, Arrow pages), two workers, two clusters side by side, alternately. Each figure

@@ -38,7 +38,10 @@ abstract class NodeCommand implements Callable<Integer> {
     @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The node's private disk.")
     Path directory;
 
-    @Option(names = "--bind-host", paramLabel = "HOST", description = "Any address but loopback requires a secret.")
+    @Option(
+            names = "--bind-host",
+            paramLabel = "HOST",
+            description = "Any address but loopback requires a secret and TLS.")
     String bindHost = "127.0.0.1";
 
     @Option(

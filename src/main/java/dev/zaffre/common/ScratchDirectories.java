@@ -11,7 +11,8 @@ public final class ScratchDirectories {
 
     /** Creates {@code directory}, deletes the files matching {@code glob} that an earlier process left, and returns it. */
     public static Path prepareDirectory(Path directory, String glob) {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(Files.createDirectories(directory), glob)) {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(PrivateDirectories.createDirectory(directory), glob)) {
             for (Path file : files) {
                 Files.delete(file);
             }

@@ -22,11 +22,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,8 +78,10 @@ class ClusterCommandIT {
         assertThat(runCluster("status").output()).containsPattern("worker-0 +\\| paused");
         runCluster("stop").assertSuccess();
         assertAllStopped();
+        Files.setPosixFilePermissions(Path.of(oldWorker.directory()), PosixFilePermissions.fromString("rwxr-xr-x"));
         startCluster("customer_id").assertSuccess();
         assertSalesAreCounted();
+        assertStateIsPrivate();
         assertResultIsReadableAfterSigterm();
     }
 
@@ -182,5 +186,10 @@ class ClusterCommandIT {
                         .start()
                         .waitFor())
                 .isZero();
+    }
+
+    private void assertStateIsPrivate() throws IOException, InterruptedException {
+        List<String> command = List.of("find", stateDirectory.toString(), "-mindepth", "1", "-perm", "/077");
+        assertThat(ZaffreCommand.runProgram(command, Map.of()).output()).isEmpty();
     }
 }

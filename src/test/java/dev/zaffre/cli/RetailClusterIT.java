@@ -4,6 +4,8 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
+import dev.zaffre.testing.TestAuthority;
 import dev.zaffre.testing.ZaffreCommand;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -32,6 +35,8 @@ class RetailClusterIT {
             .findFirst()
             .orElseThrow();
 
+    private final List<String> settings = new ArrayList<>();
+
     @TempDir
     private Path directory;
 
@@ -45,6 +50,9 @@ class RetailClusterIT {
 
     @Test
     void anExportOfLocallyGeneratedShardsOutlivesEveryWorker() throws Exception {
+        new TestAuthority(directory)
+                .issueSettings()
+                .forEach((key, value) -> settings.addAll(List.of("--set", key + "=" + value)));
         try {
             runStep("--set", "node.warm_up=0", "start").assertSuccess();
             assertThat(runStep("load").assertSuccess()).containsPattern("sales .* 40000 .* 2 of 2");
@@ -113,7 +121,8 @@ class RetailClusterIT {
                 1000,
                 "--customer-rows",
                 1000);
-        return Stream.concat(options.map(String::valueOf), Stream.of(arguments)).toList();
+        return Streams.concat(options.map(String::valueOf), settings.stream(), Stream.of(arguments))
+                .toList();
     }
 
     private static boolean isFree(int port) {

@@ -8,6 +8,7 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.testing.Fuzzer;
 import dev.zaffre.transport.codec.RecordCodec;
+import dev.zaffre.transport.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -102,6 +103,14 @@ class HandshakeTest {
     }
 
     @Test
+    void requiresTlsOffLoopbackUnlessPlaintextIsAllowed() {
+        assertThatThrownBy(() -> TlsIdentity.load(createExposedOptions(Map.of())))
+                .hasMessageContainingAll("TLS is required to bind 0.0.0.0", "tls.allow_plaintext=true");
+        assertThat(TlsIdentity.load(createExposedOptions(Map.of("tls.allow_plaintext", "true"))))
+                .isEmpty();
+    }
+
+    @Test
     void namesAPortThatIsTaken() {
         int port = server.getAddress().port();
         assertThatThrownBy(() -> new Transport(TestNodes.createOptions("node", port, null, Map.of()), new Metrics()))
@@ -147,5 +156,10 @@ class HandshakeTest {
 
     private CompletableFuture<Empty> sendPing(Transport client) {
         return client.connect(server.getAddress()).call(PING, Empty.INSTANCE, Duration.ofSeconds(30));
+    }
+
+    private static NodeOptions createExposedOptions(Map<String, String> settings) {
+        return new NodeOptions(
+                "node", Path.of("node"), "0.0.0.0", "node", 0, 0, "secret", List.of(), new Configuration(settings));
     }
 }

@@ -2,13 +2,13 @@ package dev.zaffre.cli.cluster;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.PrivateDirectories;
 import dev.zaffre.coordinator.CoordinatorSettings;
 import dev.zaffre.lookup.LookupSettings;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +24,8 @@ import java.util.stream.Collectors;
 record NodeLauncher(ClusterState cluster, int minimumWorkerCount) {
     StartingNode launchNode(NodeEntry node) throws IOException {
         File logFile = new File(node.logFile());
-        Files.createDirectories(logFile.toPath().getParent());
-        Files.createDirectories(Path.of(node.directory()));
+        PrivateDirectories.createDirectory(logFile.toPath().getParent());
+        PrivateDirectories.createDirectory(Path.of(node.directory()));
         ResourceShare machine = new ResourceShare(
                 Configuration.DEFAULTS.get(NodeSettings.CPU_COUNT), Configuration.DEFAULTS.get(NodeSettings.MEMORY));
         Map<String, String> settings =

@@ -1,6 +1,7 @@
 package dev.zaffre.storage.manifest;
 
 import dev.zaffre.common.FileChannels;
+import dev.zaffre.common.PrivateDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -177,7 +178,7 @@ public final class StorageDirectory {
     }
 
     private List<String> listNames() throws IOException {
-        try (Stream<Path> paths = Files.list(Files.createDirectories(root))) {
+        try (Stream<Path> paths = Files.list(PrivateDirectories.createDirectory(root))) {
             return paths.map(path -> path.getFileName().toString()).toList();
         }
     }
@@ -211,7 +212,7 @@ public final class StorageDirectory {
     }
 
     private void writeFile(String name, ContentWriter content) throws IOException {
-        Path temporary = Files.createDirectories(root).resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
+        Path temporary = PrivateDirectories.createDirectory(root).resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
         try {
             try (FileChannel channel =
                     FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {

@@ -20,10 +20,20 @@ import javax.net.ssl.SSLException;
 
 /** The certificate and key with which a node accepts TLS connections. */
 public record TlsIdentity(Path certificateFile, Path keyFile) {
-    /** Returns nothing if the node has no TLS setting. Throws INVALID_CONFIGURATION if its peers would reject it. */
+    /**
+     * Returns nothing if the node has no TLS files and needs none. Throws INVALID_CONFIGURATION if it needs them, or if
+     * its peers would reject them.
+     */
     public static Optional<TlsIdentity> load(NodeOptions options) {
         Configuration configuration = options.configuration();
-        if (TlsSettings.ALL.stream().map(Setting::key).noneMatch(configuration.values()::containsKey)) {
+        if (TlsSettings.FILES.stream().map(Setting::key).noneMatch(configuration.values()::containsKey)) {
+            if (options.isExposed() && !configuration.get(TlsSettings.ALLOW_PLAINTEXT)) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_CONFIGURATION,
+                        "TLS is required to bind " + options.bindHost() + ", which is not a loopback address. Set"
+                                + " tls.certificate_file, tls.key_file and tls.ca_file, or on a trusted network"
+                                + " tls.allow_plaintext=true");
+            }
             return Optional.empty();
         }
         TlsIdentity identity = new TlsIdentity(

@@ -15,7 +15,20 @@ public final class TlsSettings {
             Setting.ofFile("tls.key_file", "The key of tls.certificate_file, as unencrypted PKCS#8 PEM.");
     public static final Setting<Optional<Path>> CA_FILE =
             Setting.ofFile("tls.ca_file", "The PEM certificates that those of all nodes must be signed by.");
-    public static final List<Setting<?>> ALL = List.of(CERTIFICATE_FILE, KEY_FILE, CA_FILE);
+    public static final Setting<Boolean> ALLOW_PLAINTEXT = new Setting<>(
+            "tls.allow_plaintext",
+            "Whether a node may bind an address other than loopback without TLS. Whoever can read the network can then"
+                    + " read tokens and rows.",
+            text -> switch (text) {
+                case "true" -> true;
+                case "false" -> false;
+                default -> throw new IllegalArgumentException("expected true or false");
+            },
+            _ -> false);
+
+    static final List<Setting<?>> FILES = List.of(CERTIFICATE_FILE, KEY_FILE, CA_FILE);
+
+    public static final List<Setting<?>> ALL = List.of(CERTIFICATE_FILE, KEY_FILE, CA_FILE, ALLOW_PLAINTEXT);
 
     private TlsSettings() {}
 }
