@@ -41,6 +41,19 @@ break `setInt`. The binder records the type of each parameter's context while it
 The driver writes a timestamp's milliseconds into a vector of any unit. With the microsecond type of our results,
 2026-03-01 silently became 1970-01-21; a test with the stock driver found it. Parameters now suggest milliseconds.
 
+The driver also converts numbers: it truncated 0.9 for a `BIGINT` parameter, so `sum(quantity * ?)` gave 0. Its bytecode leaves these options:
+
+| declared type | accepts | verdict |
+| --- | --- | --- |
+| `BIGINT` | Every number, truncated | Kept beside columns whose statistics show more than 15 digits, such as hashed ids |
+| `DECIMAL` | A `BigDecimal` of the same scale | The same |
+| `VARCHAR`; a union; NULL | Only a string; nothing; only NULL | Breaks `setInt` |
+| `DOUBLE` | Every number, exact up to 15 digits | Chosen. The server turns it back into an exact number, so filters are still pushed down and decimal sums stay exact |
+
+`setInt(2)` and `setDouble(2.0)` arrive as the same bytes; both count as the integer, as before. Only a field that returns our metadata is
+converted, so a client that picks its own types keeps its doubles. No declared type saves the microseconds of `setTimestamp`, because
+Avatica stores milliseconds when it is called. Declaring `VARCHAR` would turn that loss into an error, but for every timestamp.
+
 Handles of prepared statements hold the text and the values. A table of handles would need limits and expiry, and a
 pooled connection's statement would fail after it.
 

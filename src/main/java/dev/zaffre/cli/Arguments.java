@@ -1,11 +1,13 @@
 package dev.zaffre.cli;
 
+import com.google.common.base.Utf8;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.TypeConversionException;
 
 /** Checks of command-line arguments. */
 final class Arguments {
@@ -36,5 +38,13 @@ final class Arguments {
 
     static ZaffreException createError(String message) {
         return new ZaffreException(ErrorCode.INVALID_CONFIGURATION, message);
+    }
+
+    /** The JVM replaces malformed bytes of an argument with U+FFFD, so only the original tells whether that was meant. */
+    static String requireUtf8(String argument) throws IOException {
+        if (argument.contains("\uFFFD") && !Utf8.isWellFormed(Files.readAllBytes(Path.of("/proc/self/cmdline")))) {
+            throw new TypeConversionException("it is not valid UTF-8");
+        }
+        return argument;
     }
 }

@@ -60,6 +60,7 @@ public final class Main {
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .registerConverter(String.class, Arguments::requireUtf8)
                 .setUsageHelpWidth(110)
                 .registerConverter(Duration.class, createConverter(Units::parseDuration))
                 .registerConverter(NodeAddress.class, createConverter(NodeAddress::parse))

@@ -2,6 +2,7 @@ package dev.zaffre.sql;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import java.math.BigDecimal;
@@ -26,8 +27,12 @@ public record SqlStatement(String text, List<Literal> parameters) {
 
     /** Binds booleans, numbers, strings, byte arrays, LocalDates and LocalDateTimes, or throws INVALID_VALUE. */
     public static SqlStatement create(String text, List<? extends @Nullable Object> values) {
+        UserText.requireUnicode(text, "The SQL text");
         List<Literal> parameters = new ArrayList<>();
         for (Object value : values) {
+            if (value instanceof String string) {
+                UserText.requireUnicode(string, "Parameter " + (parameters.size() + 1));
+            }
             parameters.add(toLiteral(value));
         }
         return new SqlStatement(text, List.copyOf(parameters));

@@ -1,7 +1,7 @@
 package dev.zaffre.sql;
 
 import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.Type;
+import dev.zaffre.sql.parser.ParameterType;
 import java.util.List;
 
 /**
@@ -10,4 +10,4 @@ import java.util.List;
  * @param columns the result's columns; the type of one that is computed from a parameter can change with the value
  * @param parameterTypes the type that each parameter's context suggests, or VARCHAR
  */
-public record StatementDescription(List<Column> columns, List<Type> parameterTypes) {}
+public record StatementDescription(List<Column> columns, List<ParameterType> parameterTypes) {}

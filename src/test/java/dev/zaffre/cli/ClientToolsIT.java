@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs {@code zaffre sql} and the programs in examples/ against a cluster. */
@@ -105,6 +106,41 @@ class ClientToolsIT {
 
             assertThat(terminal.awaitExit()).isNotZero();
         }
+    }
+
+    @Test
+    void aCsvFileKeepsFormulasTextWhileTheStandardOutputIsExact() throws Exception {
+        Path file = directory.resolve("result.csv");
+        String sql =
+                "SELECT '=1+1' AS \"@a\", -1 AS b, ' +\"x\",=y' AS c, E'a\\n-b' AS d, NULL AS e FROM store LIMIT 2;\n";
+
+        String output = runSql("--format=csv", "--page-size=1", "-e", "\\export " + file + "\n" + sql + sql)
+                .assertSuccess();
+
+        assertThat(output).isEqualTo("@a,b,c,d,e\n" + "=1+1,-1,\" +\"\"x\"\",=y\",\"a\n-b\",\n".repeat(2));
+        assertThat(file).content().isEqualTo("'@a,b,c,d,e\n" + "'=1+1,-1,\"' +\"\"x\"\",=y\",\"a\n-b\",\n".repeat(2));
+    }
+
+    @Test
+    void aNullInTheOnlyCsvColumnIsNotAnEmptyLine() throws Exception {
+        assertThat(runSql("--format=csv", "-e", "SELECT nullif(store_id, 1) AS id FROM store ORDER BY store_id LIMIT 3")
+                        .assertSuccess())
+                .isEqualTo("id\n0\n\"\"\n2\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            bin/zaffre sql --url $URL -e $'SELECT \\'\\xe9\\''                              | it is not valid UTF-8
+            curl -s $URL/v1/queries -d $'{"sql": "SELECT \\'\\xe9\\'"}'                     | byte 0xe9 at offset 17
+            curl -s $URL/v1/queries -d '{"sql": "SELECT 1 -- \\ud800"}'                   | The SQL text is not valid Unicode
+            curl -s $URL/v1/queries -d '{"sql": "SELECT ?", "parameters": ["\\udc00"]}'   | Parameter 1 is not valid Unicode
+            curl -s $URL/v1/queries?search=%C0%AF                                        | search is not valid UTF-8
+            """)
+    void malformedTextIsRefused(String command, String expectedMessage) throws Exception {
+        ZaffreCommand run = ZaffreCommand.runProgram(
+                List.of("bash", "-c", command), Map.of("URL", cluster.getUrl().toString()));
+
+        assertThat(run.output() + run.errorOutput()).contains(expectedMessage);
     }
 
     @Test

@@ -12,15 +12,15 @@ class StatementDescriptionTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT 1                                                            | []
-            SELECT ?, ?::smallint, CAST(? AS DATE)                              | [VARCHAR, SMALLINT, DATE]
+            SELECT ?, ?::smallint, CAST(? AS DATE)                              | [VARCHAR, EXACT, DATE]
             SELECT 1 FROM sales WHERE ? AND ? < sale_time AND channel LIKE ?    | [BOOLEAN, TIMESTAMP, VARCHAR]
             SELECT 1 FROM sales WHERE sale_date NOT BETWEEN ? AND ?             | [DATE, DATE]
-            SELECT sale_date + ? FROM sales WHERE store_id IN (?, ?) LIMIT ?    | [BIGINT, BIGINT, BIGINT, BIGINT]
+            SELECT sale_date + ? FROM sales WHERE store_id IN (?, ?) LIMIT ?    | [EXACT, COMPARED, COMPARED, BIGINT]
             SELECT CASE WHEN ? THEN sale_date ELSE ? END FROM sales             | [BOOLEAN, DATE]
             SELECT 1 FROM sales WHERE $1 IS NULL OR sale_date = $1              | [DATE]
             SELECT 1 FROM customer_profile WHERE customer_id IN (?, ?)          | [BIGINT, BIGINT]
-            SELECT 1 FROM sales WHERE sale_time > now() - ?::int * INTERVAL '1 day' | [INTEGER]
-            SELECT round(amount, ?::int), substring(channel, ?::int) FROM sales | [INTEGER, INTEGER]
+            SELECT 1 FROM sales WHERE sale_time > now() - ?::int * INTERVAL '1 day' | [EXACT]
+            SELECT round(amount, ?::int), substring(channel, ?::int) FROM sales | [EXACT, EXACT]
             EXPLAIN SELECT 1 WHERE EXISTS (SELECT 1 FROM sales WHERE sale_id = ?) | [BIGINT]
             """)
     void aParameterHasTheTypeOfItsContext(String sql, String expectedTypes) {

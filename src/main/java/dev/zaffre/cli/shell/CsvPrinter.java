@@ -9,7 +9,7 @@ import java.io.OutputStream;
 import java.util.List;
 
 /** Copies the server's CSV pages, of which the first has the column names. */
-final class CsvPrinter implements ResultPrinter<byte[]> {
+record CsvPrinter(boolean escapesFormulas) implements ResultPrinter<byte[]> {
     @Override
     public PageDecoder<byte[]> getDecoder() {
         return new BytesDecoder(PageFormat.CSV);
@@ -18,7 +18,7 @@ final class CsvPrinter implements ResultPrinter<byte[]> {
     @Override
     public void printPage(List<ResultColumn> columns, byte[] page, long offset, OutputStream output)
             throws IOException {
-        output.write(page);
+        output.write(escapesFormulas ? SpreadsheetCsv.escapeFormulas(page, columns, offset == 0) : page);
     }
 
     @Override

@@ -31,7 +31,7 @@ public record InteractiveShell(Shell shell) {
             LineReader reader = createReader(terminal);
             while (!shell.hasExited()) {
                 try {
-                    shell.runScript(new BufferedReader(new StringReader(reader.readLine("zaffre> "))));
+                    runInput(reader.readLine("zaffre> "));
                 } catch (UserInterruptException _) {
                     // The next prompt starts a new statement.
                 } catch (EndOfFileException _) {
@@ -40,6 +40,15 @@ public record InteractiveShell(Shell shell) {
                     shell.reportError(FailureText.describeFailure(e));
                 }
             }
+        }
+    }
+
+    /** JLine replaces malformed bytes with U+FFFD, which would change a string literal. */
+    private void runInput(String input) throws IOException {
+        if (input.contains("\uFFFD")) {
+            shell.reportError("The input is not valid UTF-8; for the replacement character itself, write chr(65533)");
+        } else {
+            shell.runScript(new BufferedReader(new StringReader(input)));
         }
     }
 

@@ -25,10 +25,11 @@ public enum OutputFormat {
         return name.endsWith(".json") ? JSON : CSV;
     }
 
-    ResultPrinter<?> createPrinter() {
+    /** A file is likely to be opened in a spreadsheet, whereas programs read the standard output. */
+    ResultPrinter<?> createPrinter(boolean isFile) {
         return switch (this) {
             case TABLE -> new TablePrinter();
-            case CSV -> new CsvPrinter();
+            case CSV -> new CsvPrinter(/* escapesFormulas= */ isFile);
             case JSON -> new JsonPrinter();
         };
     }

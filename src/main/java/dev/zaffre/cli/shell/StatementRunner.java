@@ -31,7 +31,7 @@ public final class StatementRunner {
     /** Returns the number of rows. */
     public long runStatement(String sql, Destination destination) throws IOException {
         isCancelled = false;
-        return printResult(sql, destination.format().createPrinter(), destination);
+        return printResult(sql, destination.format().createPrinter(destination.isFile()), destination);
     }
 
     /** Makes a running {@link #runStatement} throw CANCELLED. */

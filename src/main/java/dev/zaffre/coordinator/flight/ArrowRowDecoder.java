@@ -1,9 +1,9 @@
 package dev.zaffre.coordinator.flight;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -96,7 +96,7 @@ final class ArrowRowDecoder {
             case Type.Timestamp -> decodeTimestamp((Timestamp) field.type(new Timestamp()), values.getLong());
             case Type.Binary, Type.LargeBinary, Type.BinaryView -> decodeBytes(field.typeType(), bufferIndex);
             case Type.Utf8, Type.LargeUtf8, Type.Utf8View ->
-                new String(decodeBytes(field.typeType(), bufferIndex), UTF_8);
+                UserText.decodeUtf8(decodeBytes(field.typeType(), bufferIndex), "Parameter " + fieldCount);
             default -> throw createTypeError(Type.name(field.typeType()));
         };
     }

@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.flight;
 
+import static dev.zaffre.sql.parser.QueryParser.SCHEMA_NAME;
+
 import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import com.google.re2j.Pattern;
@@ -25,7 +27,7 @@ import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetXdbcTypeInfo;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.types.pojo.Schema;
 
-/** Answers Flight SQL's metadata commands. Tables belong to no catalog or schema, and have no foreign keys. */
+/** Answers Flight SQL's metadata commands. Tables belong to one schema and no catalog, and have no foreign keys. */
 abstract class MetadataProducer extends BasicFlightSqlProducer {
     private static final String TABLE_TYPE = "TABLE";
 
@@ -73,8 +75,7 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
 
     @Override
     public void getStreamTables(CommandGetTables command, CallContext context, ServerStreamListener listener) {
-        boolean includesTables = command.getCatalog().isEmpty()
-                && compileLikePattern(command.getDbSchemaFilterPattern()).matches("")
+        boolean includesTables = includesSchema(command.getCatalog(), command.getDbSchemaFilterPattern())
                 && (command.getTableTypesCount() == 0
                         || command.getTableTypesList().contains(TABLE_TYPE));
         Pattern names =
@@ -92,14 +93,21 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
     @Override
     public void getStreamPrimaryKeys(
             CommandGetPrimaryKeys command, CallContext context, ServerStreamListener listener) {
-        boolean includesTables =
-                command.getCatalog().isEmpty() && command.getDbSchema().isEmpty();
+        boolean includesTables = includesSchema(command.getCatalog(), command.getDbSchema());
         sendRows(
                 Schemas.GET_PRIMARY_KEYS_SCHEMA,
                 catalog.listTables().stream()
                         .filter(table -> includesTables && table.name().equalsIgnoreCase(command.getTable()))
                         .flatMap(table -> Stream.ofNullable(table.lookupKey())
-                                .map(key -> Map.of("table_name", table.name(), "column_name", key, "key_sequence", 1))),
+                                .map(key -> Map.of(
+                                        "db_schema_name",
+                                        SCHEMA_NAME,
+                                        "table_name",
+                                        table.name(),
+                                        "column_name",
+                                        key,
+                                        "key_sequence",
+                                        1))),
                 listener);
     }
 
@@ -110,7 +118,11 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
 
     @Override
     public void getStreamSchemas(CommandGetDbSchemas command, CallContext context, ServerStreamListener listener) {
-        sendRows(Schemas.GET_SCHEMAS_SCHEMA, Stream.empty(), listener);
+        boolean isIncluded = includesSchema(command.getCatalog(), command.getDbSchemaFilterPattern());
+        sendRows(
+                Schemas.GET_SCHEMAS_SCHEMA,
+                isIncluded ? Stream.of(Map.of("db_schema_name", SCHEMA_NAME)) : Stream.empty(),
+                listener);
     }
 
     @Override
@@ -135,11 +147,22 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
         MetadataRows.sendRows(schema, rows.toList(), allocator, listener);
     }
 
+    /** An empty {@code schemaPattern} asks for the tables that need no schema in their names, which is all of them. */
+    private static boolean includesSchema(String catalogName, String schemaPattern) {
+        return catalogName.isEmpty()
+                && (schemaPattern.isEmpty() || compileLikePattern(schemaPattern).matches(SCHEMA_NAME));
+    }
+
     private static Map<String, ?> describeTable(TableSchema table) {
         return Map.of(
-                "table_name", table.name(),
-                "table_type", TABLE_TYPE,
-                "table_schema", ArrowSchemas.serializeSchema(FlightSchemas.describeTable(table)));
+                "db_schema_name",
+                SCHEMA_NAME,
+                "table_name",
+                table.name(),
+                "table_type",
+                TABLE_TYPE,
+                "table_schema",
+                ArrowSchemas.serializeSchema(FlightSchemas.describeTable(table)));
     }
 
     /** Translates a LIKE pattern, in which a backslash escapes. It ignores case, as names do. */

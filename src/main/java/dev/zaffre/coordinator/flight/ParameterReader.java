@@ -7,6 +7,7 @@ import dev.zaffre.common.ZaffreException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
@@ -60,7 +61,8 @@ final class ParameterReader {
         if (batch.length() == 1) {
             ArrowRowDecoder row = new ArrowRowDecoder(batch, body);
             for (int index = 0; index < fields.fieldsLength(); index++) {
-                values.add(row.decodeValue(fields.fields(index)));
+                Field field = fields.fields(index);
+                values.add(ParameterFields.restoreValue(field, row.decodeValue(field)));
             }
         }
     }

@@ -103,7 +103,8 @@ final class StatementProducer extends MetadataProducer {
         ActionCreatePreparedStatementResult result = ActionCreatePreparedStatementResult.newBuilder()
                 .setPreparedStatementHandle(StatementHandles.encodeHandle(new SqlStatement(request.getQuery())))
                 .setDatasetSchema(serializeSchema(FlightSchemas.describeColumns(description.columns())))
-                .setParameterSchema(serializeSchema(FlightSchemas.describeParameters(description.parameterTypes())))
+                .setParameterSchema(
+                        serializeSchema(ParameterFields.describeParameters(description.parameterTypes(), context)))
                 .build();
         listener.onNext(new Result(Any.pack(result).toByteArray()));
         listener.onCompleted();

@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,13 +9,14 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.Units;
+import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.SqlStatement;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -93,7 +96,7 @@ public final class ApiRequests {
                             DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
                             DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
                     .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-                    .readTree(content.toString(StandardCharsets.UTF_8));
+                    .readTree(UserText.decodeUtf8(ByteBufUtil.getBytes(content), "The request body"));
             if (!body.isObject()) {
                 throw createError("The request body must be a JSON object such as {\"sql\": \"SELECT 1\"}");
             }
@@ -137,9 +140,11 @@ public final class ApiRequests {
     public static Map<String, String> readParameters(QueryStringDecoder uri, List<String> knownNames) {
         Map<String, String> parameters = new HashMap<>();
         try {
-            uri.parameters().forEach((name, values) -> {
+            // This charset keeps the bytes, whereas the decoder would replace malformed UTF-8.
+            new QueryStringDecoder(uri.uri(), ISO_8859_1).parameters().forEach((name, values) -> {
                 checkName(name, knownNames);
-                parameters.put(name, String.join(",", values));
+                parameters.put(
+                        name, UserText.decodeUtf8(String.join(",", values).getBytes(ISO_8859_1), name));
             });
         } catch (IllegalArgumentException e) {
             throw createError("The query string is malformed: " + e.getMessage());

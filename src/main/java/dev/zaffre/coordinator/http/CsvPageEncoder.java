@@ -81,6 +81,10 @@ final class CsvPageEncoder implements PageEncoder {
     }
 
     private long encodeRow(Vector[] vectors, int row, long address) {
+        if (vectors.length == 1 && vectors[0].isNull(row)) {
+            // Readers skip an empty line.
+            address = TextValues.writeWord(EMPTY_STRING_WORD, 2, address);
+        }
         for (Vector vector : vectors) {
             address = TextValues.writeCharacter(',', vector.isNull(row) ? address : encodeValue(vector, row, address));
         }

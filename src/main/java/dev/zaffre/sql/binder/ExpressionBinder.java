@@ -18,6 +18,7 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.ParameterType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +72,7 @@ final class ExpressionBinder {
     /** Binds {@code conjuncts}, which are operands of {@code condition}. */
     List<Expression> bindConjuncts(List<RexNode> conjuncts, RexNode condition) {
         List<Expression> values = bindAll(conjuncts);
-        suggestParameterTypes(conjuncts, _ -> Optional.of(Type.BOOLEAN));
+        suggestParameterTypes(conjuncts, _ -> Optional.of(ParameterTypes.CONDITION));
         int lineNumber = findOperation(condition) instanceof Operation.Named named ? named.lineNumber() : 1;
         return context.locateErrors(lineNumber, () -> Scalars.toConjuncts(Operators.bind("and", values)));
     }
@@ -95,7 +96,8 @@ final class ExpressionBinder {
                 Expression value = bind(call.getOperands().getFirst());
                 Expression result =
                         context.locateErrors(conversion.lineNumber(), () -> Casts.bind(value, conversion.target()));
-                suggestParameterTypes(call.getOperands(), _ -> Optional.of(result.type()));
+                suggestParameterTypes(
+                        call.getOperands(), _ -> Optional.of(ParameterTypes.deriveCastType(result.type())));
                 yield result;
             }
             case Operation.Subquery subquery -> {
@@ -141,7 +143,7 @@ final class ExpressionBinder {
                 && operands.stream().allMatch(operand -> isInterval(operand) || isDifference(operand));
         List<Expression> values =
                 comparesDurations ? operands.stream().map(this::bindDuration).toList() : bindOperands(name, operands);
-        suggestParameterTypes(operands, index -> ParameterTypes.deriveType(name, values, index));
+        suggestParameterTypes(operands, index -> new ParameterTypes(context.columns).deriveType(name, values, index));
         return () -> switch (name) {
             case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
             case Operation.OUTER_COLUMN -> values.getFirst();
@@ -184,7 +186,7 @@ final class ExpressionBinder {
         return count == 0 ? TRUE : Scalars.call(ScalarFunction.CASE, Type.BOOLEAN, arguments);
     }
 
-    private void suggestParameterTypes(List<RexNode> operands, IntFunction<Optional<Type>> typeOfOperand) {
+    private void suggestParameterTypes(List<RexNode> operands, IntFunction<Optional<ParameterType>> typeOfOperand) {
         for (int index = 0; index < operands.size(); index++) {
             if (findOperation(operands.get(index)) instanceof Operation.Placeholder placeholder) {
                 int operandIndex = index;

@@ -2,53 +2,127 @@ package dev.zaffre.sql.binder;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.ParameterType;
+import dev.zaffre.sql.parser.ParameterType.Conversion;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Derives the type of a parameter from the call around it. Drivers need one before they accept a value. */
-final class ParameterTypes {
-    private static final Set<String> LOGICAL_NAMES = Set.of(Operation.CONDITION, "and", "or", "not");
-    private static final Set<String> UNIFORM_NAMES =
-            Set.of("in", "not in", "+", "-", "*", "/", "%", "mod", "coalesce", "nullif", "greatest", "least");
+record ParameterTypes(ColumnRegistry columns) {
+    static final ParameterType CONDITION = new ParameterType(Type.BOOLEAN);
 
-    private ParameterTypes() {}
+    private static final ParameterType EXACT_NUMBER = new ParameterType(Type.DOUBLE, Conversion.EXACT);
+    private static final Set<String> LOGICAL_NAMES = Set.of(Operation.CONDITION, "and", "or", "not");
+    private static final Set<String> EQUALITY_NAMES =
+            Set.of("=", "<>", "!=", "in", "not in", "is distinct from", "is not distinct from");
+    private static final Set<String> SCALING_NAMES = Set.of("*", "/");
+    private static final Set<String> COMPUTING_NAMES =
+            Set.of("+", "-", "*", "/", "%", "mod", "coalesce", "nullif", "greatest", "least");
+
+    /** Whether a double can hold each value of an exact number. */
+    private enum Magnitude {
+        SMALL,
+        UNKNOWN,
+        LARGE
+    }
+
+    /** Returns the type for a parameter that is cast to {@code target}. The cast, not the driver, must round it. */
+    static ParameterType deriveCastType(Type target) {
+        return target.isExactNumeric() && fitsDouble(target) ? EXACT_NUMBER : new ParameterType(target);
+    }
 
     /** Returns the type for the operand at {@code index} of the call {@code name}, if the call implies one. */
-    static Optional<Type> deriveType(String name, List<Expression> operands, int index) {
+    Optional<ParameterType> deriveType(String name, List<Expression> operands, int index) {
         if (name.equals("case")) {
             return deriveCaseType(operands, index);
         }
         if (LOGICAL_NAMES.contains(name)) {
-            return Optional.of(Type.BOOLEAN);
+            return Optional.of(CONDITION);
         }
-        boolean hasUniformOperands = Operators.isComparison(name)
-                || UNIFORM_NAMES.contains(name)
-                || name.contains("between")
-                || name.endsWith("distinct from");
-        return findFirstType(hasUniformOperands ? operands : List.of())
-                .map(type -> name.equals("+") && Types.isTemporal(type) ? Type.BIGINT : type);
+        if (name.equals("substring") && index > 0) {
+            return Optional.of(EXACT_NUMBER);
+        }
+        return isComparison(name) || COMPUTING_NAMES.contains(name)
+                ? deriveOperandType(name, operands)
+                : Optional.empty();
     }
 
     /** The operands are pairs of a condition and a result, and then the result of ELSE. */
-    private static Optional<Type> deriveCaseType(List<Expression> operands, int index) {
+    private Optional<ParameterType> deriveCaseType(List<Expression> operands, int index) {
         List<Integer> resultIndexes = IntStream.range(0, operands.size())
                 .filter(candidate -> candidate % 2 == 1 || candidate == operands.size() - 1)
                 .boxed()
                 .toList();
         return resultIndexes.contains(index)
-                ? findFirstType(resultIndexes.stream().map(operands::get).toList())
-                : Optional.of(Type.BOOLEAN);
+                ? deriveOperandType(
+                        "case", resultIndexes.stream().map(operands::get).toList())
+                : Optional.of(CONDITION);
     }
 
-    /** An integer is a BIGINT, because a driver would truncate a value that exceeds a narrower type. */
-    private static Optional<Type> findFirstType(List<Expression> operands) {
-        return operands.stream()
+    private Optional<ParameterType> deriveOperandType(String name, List<Expression> operands) {
+        List<Expression> typedOperands = operands.stream()
                 .filter(operand -> !Coercions.isUntyped(operand))
-                .map(operand -> operand.type().isInteger() ? Type.BIGINT : operand.type())
-                .findFirst();
+                .toList();
+        return typedOperands.stream().findFirst().map(Expression::type).map(type -> {
+            if (Types.isNumeric(type)) {
+                return deriveNumberType(name, typedOperands);
+            }
+            return name.equals("+") && Types.isTemporal(type) ? EXACT_NUMBER : deriveCastType(type);
+        });
+    }
+
+    /** Keeps the operands' own type where a value is more likely to need all its digits than to have a fraction. */
+    private ParameterType deriveNumberType(String name, List<Expression> operands) {
+        if (!operands.stream().allMatch(operand -> operand.type().isExactNumeric())) {
+            return new ParameterType(Type.DOUBLE);
+        }
+        Expression largest = Collections.max(operands, Comparator.comparing(this::estimateMagnitude));
+        ParameterType ownType = new ParameterType(largest.type());
+        return switch (estimateMagnitude(largest)) {
+            case SMALL -> isComparison(name) ? new ParameterType(Type.DOUBLE, Conversion.COMPARED) : EXACT_NUMBER;
+            case UNKNOWN -> EQUALITY_NAMES.contains(name) ? ownType : EXACT_NUMBER;
+            case LARGE -> SCALING_NAMES.contains(name) && largest.type().isInteger() ? EXACT_NUMBER : ownType;
+        };
+    }
+
+    private Magnitude estimateMagnitude(Expression number) {
+        if (fitsDouble(number.type())) {
+            return Magnitude.SMALL;
+        }
+        if (number instanceof Literal literal) {
+            String text = literal.text();
+            return text == null || new BigDecimal(text).precision() <= ParameterType.DOUBLE_DIGIT_COUNT
+                    ? Magnitude.SMALL
+                    : Magnitude.LARGE;
+        }
+        ColumnRegistry.Origin origin = columns.findOrigin(number);
+        if (origin == null) {
+            return Magnitude.UNKNOWN;
+        }
+        Literal minimum = origin.column().minimum();
+        Literal maximum = origin.column().maximum();
+        if (minimum == null || maximum == null) {
+            return number.type().isInteger() ? Magnitude.UNKNOWN : Magnitude.LARGE;
+        }
+        return Collections.max(List.of(estimateMagnitude(minimum), estimateMagnitude(maximum)));
+    }
+
+    private static boolean fitsDouble(Type exactType) {
+        return exactType.isInteger()
+                ? !exactType.equals(Type.BIGINT)
+                : exactType.precision() <= ParameterType.DOUBLE_DIGIT_COUNT;
+    }
+
+    private static boolean isComparison(String name) {
+        return Operators.isComparison(name) || EQUALITY_NAMES.contains(name) || name.contains("between");
     }
 }

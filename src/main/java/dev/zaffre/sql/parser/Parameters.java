@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** The parameters of one statement while it is planned. Their values never pass through the lexer or the parser. */
 public final class Parameters {
     private final List<Literal> values;
-    private final Map<Integer, Type> suggestedTypesByIndex = new HashMap<>();
+    private final Map<Integer, ParameterType> suggestedTypesByIndex = new HashMap<>();
 
     private Parameters(List<Literal> values) {
         this.values = values;
@@ -40,13 +40,13 @@ public final class Parameters {
     }
 
     /** Records the type of a context of {@code parameter}. The first one stays. */
-    void suggestType(Token parameter, Type type) {
+    void suggestType(Token parameter, ParameterType type) {
         suggestedTypesByIndex.putIfAbsent(getIndex(parameter), type);
     }
 
-    public List<Type> listSuggestedTypes() {
+    public List<ParameterType> listSuggestedTypes() {
         return IntStream.range(0, values.size())
-                .mapToObj(index -> suggestedTypesByIndex.getOrDefault(index, Type.VARCHAR))
+                .mapToObj(index -> suggestedTypesByIndex.getOrDefault(index, new ParameterType(Type.VARCHAR)))
                 .toList();
     }
 
@@ -56,7 +56,7 @@ public final class Parameters {
 
     /** Returns the value of a parameter of LIMIT, OFFSET or FETCH. */
     long getRowCount(Token parameter, long defaultValue) {
-        suggestType(parameter, Type.BIGINT);
+        suggestType(parameter, new ParameterType(Type.BIGINT));
         String text = getValue(parameter).text();
         if (text == null) {
             return defaultValue;

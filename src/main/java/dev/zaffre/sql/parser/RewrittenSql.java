@@ -2,7 +2,6 @@ package dev.zaffre.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +32,7 @@ public record RewrittenSql(List<Line> lines, List<Token> tokens, Parameters para
     }
 
     /** Records the type of the context of the placeholder at {@code lineNumber}, if it is a parameter. */
-    public void suggestParameterType(int lineNumber, Supplier<Optional<Type>> contextType) {
+    public void suggestParameterType(int lineNumber, Supplier<Optional<ParameterType>> contextType) {
         Token token = getToken(lineNumber);
         if (token.kind() == Token.Kind.PARAMETER) {
             contextType.get().ifPresent(type -> parameters.suggestType(token, type));

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses the stock Flight SQL JDBC driver, as a reporting tool does. */
 @Timeout(120)
@@ -105,6 +107,58 @@ class JdbcDriverTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(quantity * %s) FROM sales",
+                "SELECT sum(sale_id * (1 - %s)) FROM sales",
+                "SELECT sum(quantity / %s) FROM sales",
+                "SELECT count(*) * %s FROM sales",
+                "SELECT sum(amount) * %s FROM sales",
+                "SELECT sum(CASE WHEN quantity > 2 THEN %s ELSE 0 END) FROM sales",
+                "SELECT min(coalesce(customer_id, %s)) FROM sales",
+                "SELECT count(*) FROM sales WHERE quantity >= %s",
+                "SELECT count(*) FROM sales WHERE quantity IN (%s, 7)",
+                "SELECT count(*) FROM sales WHERE sale_id = %s",
+                "SELECT count(*) FROM sales WHERE sale_id BETWEEN %s AND 1000",
+                "SELECT count(*) FROM sales WHERE amount > %s",
+                "SELECT count(*) FROM sales WHERE amount::real >= %s",
+                "SELECT count(*) FROM (SELECT 1 FROM sales GROUP BY sale_date, store_id HAVING count(*) >= %s) t",
+                "SELECT count(*) FROM (SELECT 1 FROM sales GROUP BY sale_date, store_id HAVING sum(amount) > %s) t",
+                "SELECT CAST(%s AS int)",
+                "SELECT CAST(%s AS decimal(5,1))"
+            })
+    void aNumberOfAnyClassGivesTheResultOfItsLiteral(String sql) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql.formatted("?"))) {
+            for (Object value : List.of(0.9, 2.5f, 100, -3L, new BigDecimal("99.505"))) {
+                statement.setObject(1, value);
+                assertThat(readRows(statement.executeQuery()))
+                        .as("%s", value)
+                        .isEqualTo(runQuery(sql.formatted(value)));
+            }
+        }
+    }
+
+    @Test
+    void aLongThatNoDoubleHoldsIsKeptOrRefused() throws SQLException {
+        long value = (1L << 60) + 1;
+        assertThat(runPrepared("SELECT ?::bigint", value)).containsExactly("" + value);
+        assertThat(runPrepared("SELECT ? - " + (value - 1), value)).containsExactly("1");
+        assertThat(runPrepared("SELECT store_id FROM store WHERE store_id + " + (value - 1) + " = ?", value))
+                .containsExactly("1");
+        assertThat(runPrepared("SELECT 1 FROM sales WHERE sale_id = ?", value)).isEmpty();
+        assertThat(runPrepared("SELECT count(*) < ? FROM store", Long.MAX_VALUE))
+                .containsExactly("true");
+        assertThatThrownBy(() -> runPrepared("SELECT 1 + ?", value)).hasStackTraceContaining("?::bigint");
+        assertThatThrownBy(() -> runPrepared("SELECT ?::int", 1L << 40)).hasStackTraceContaining("ARITHMETIC_ERROR");
+    }
+
+    @Test
+    void aTimestampThatIsBoundAsTextKeepsItsMicroseconds() throws SQLException {
+        String text = "2026-03-01 08:30:00.123456";
+        assertThat(runPrepared("SELECT ?::text::timestamp::text", text)).containsExactly(text);
+    }
+
     @Test
     void aParameterSuppliesTheKeyOfALookupTable() throws SQLException {
         try (PreparedStatement statement =
@@ -160,6 +214,19 @@ class JdbcDriverTest {
     }
 
     @Test
+    void tablesAreInThePublicSchema() throws SQLException {
+        DatabaseMetaData metadata = connection.getMetaData();
+
+        assertThat(readColumns(metadata.getSchemas(), "TABLE_SCHEM")).containsExactly("public");
+        assertThat(readRows(metadata.getSchemas(null, "other"))).isEmpty();
+        assertThat(readColumns(metadata.getTables(null, "public", "store", null), "TABLE_SCHEM", "TABLE_NAME"))
+                .containsExactly("public store");
+        assertThat(readColumns(metadata.getPrimaryKeys(null, "public", "customer_profile"), "TABLE_SCHEM"))
+                .containsExactly("public");
+        assertThat(runQuery("SELECT count(*) FROM public.store")).containsExactly("1000");
+    }
+
+    @Test
     void everyMetadataPropertyHasAValue() throws ReflectiveOperationException, SQLException {
         for (Method method : DatabaseMetaData.class.getMethods()) {
             if (method.getParameterCount() == 0 && method.invoke(connection.getMetaData()) instanceof ResultSet rows) {
@@ -173,6 +240,13 @@ class JdbcDriverTest {
     private static List<String> runQuery(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             return readRows(statement.executeQuery(sql));
+        }
+    }
+
+    private static List<String> runPrepared(String sql, Object value) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setObject(1, value);
+            return readRows(statement.executeQuery());
         }
     }
 

@@ -77,6 +77,15 @@ class ParameterReaderTest {
     }
 
     @Test
+    void refusesAStringThatIsNotUtf8() throws IOException {
+        addValue(new VarCharVector("", allocator), "", vector -> vector.setSafe(0, new byte[] {'a', -1}));
+        Upload upload = encodeVectors();
+
+        assertThatThrownBy(() -> readValues(upload))
+                .hasMessage("Parameter 1 is not valid UTF-8: byte 0xff at offset 1");
+    }
+
+    @Test
     @Tag(Fuzzer.TAG)
     void refusesMalformedMessages() throws Exception {
         addEveryType();
