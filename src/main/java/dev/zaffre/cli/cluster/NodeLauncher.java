@@ -1,5 +1,7 @@
 package dev.zaffre.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.PrivateDirectories;
@@ -24,7 +26,7 @@ import java.util.stream.Collectors;
 record NodeLauncher(ClusterState cluster, int minimumWorkerCount) {
     StartingNode launchNode(NodeEntry node) throws IOException {
         File logFile = new File(node.logFile());
-        PrivateDirectories.createDirectory(logFile.toPath().getParent());
+        PrivateDirectories.createDirectory(requireNonNull(logFile.toPath().getParent()));
         PrivateDirectories.createDirectory(Path.of(node.directory()));
         ResourceShare machine = new ResourceShare(
                 Configuration.DEFAULTS.get(NodeSettings.CPU_COUNT), Configuration.DEFAULTS.get(NodeSettings.MEMORY));
