@@ -52,7 +52,10 @@ final class BuildImageOperator implements Operator {
         this.maxSize = maxSize;
         this.context = context;
         request = BuildRequest.parseJson(node.request(), BuildRequest.class);
-        table = new StagedTable(node.input().getOutputTypes(), context.getMemory(), builder.getDirectory());
+        table = new StagedTable(
+                node.input().getOutputTypes(),
+                context.getMemory(),
+                context.getFragment().spillAccount());
     }
 
     @Override

@@ -50,6 +50,15 @@ public final class ScratchVector {
         return stringBytes.allocate(byteCount);
     }
 
+    /** Invalidates the previous values, and frees their memory. */
+    public void release() {
+        stringBytes.release();
+        memory.free(values);
+        memory.free(nulls);
+        values = Buffer.EMPTY;
+        nulls = Buffer.EMPTY;
+    }
+
     /** Returns {@code source[rows[i]]} for each {@code i} below {@code count}. Strings still point into the source. */
     public Vector gather(Vector source, int[] rows, int count) {
         Gather.gatherValues(source.getWordCount(), source.values(), rows, count, prepareValues(count), 0);

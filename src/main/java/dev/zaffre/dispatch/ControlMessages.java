@@ -150,7 +150,7 @@ public final class ControlMessages {
             if (layout.fragments().getFirst().feedsTableImage()) {
                 return WorkClass.SHARED_BUILD;
             }
-            return workload.interactive() ? WorkClass.SHORT : WorkClass.LONG;
+            return workload.interactive() ? WorkClass.INTERACTIVE : WorkClass.BATCH;
         }
     }
 

@@ -1,13 +1,20 @@
 package dev.zaffre.dispatch;
 
 import dev.zaffre.common.Setting;
+import dev.zaffre.common.Units;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Settings that coordinators and workers share. */
 public final class DispatchSettings {
     public static final Setting<Integer> BATCH_SIZE = Setting.ofInteger(
             "execution.batch_size", "The most rows that an operator handles at a time.", 1, 16_384, _ -> 4096);
+    public static final Setting<OptionalLong> SPILL_LIMIT = new Setting<>(
+            "execution.spill_limit",
+            "Disk space for the spill files of all queries on a node. Default: half of the size of its disk.",
+            text -> OptionalLong.of(Units.parseSize(text)),
+            _ -> OptionalLong.empty());
     public static final Setting<Duration> HEARTBEAT_INTERVAL = Setting.ofDuration(
             "cluster.heartbeat_interval",
             "How often a worker reports to each coordinator. Every 128 workers add one interval, up to cluster.suspicion_timeout, and delay suspicion as much.",
@@ -21,7 +28,7 @@ public final class DispatchSettings {
             "Silence after which a coordinator and a worker drop each other and their shared queries.",
             "10s");
     public static final List<Setting<?>> ALL =
-            List.of(BATCH_SIZE, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT, LEASE_TIMEOUT);
+            List.of(BATCH_SIZE, SPILL_LIMIT, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT, LEASE_TIMEOUT);
 
     private DispatchSettings() {}
 }

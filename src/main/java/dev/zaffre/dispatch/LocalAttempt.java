@@ -111,7 +111,7 @@ public final class LocalAttempt {
             exchanges.close();
             assemblers.forEach(PipelineAssembler::close);
         } finally {
-            fragment.memory().close();
+            fragment.queryMemory().close();
         }
     }
 }

@@ -5,13 +5,16 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.Timers;
+import dev.zaffre.common.Workload;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.exchange.ExchangeService;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.TaskScheduler;
 import dev.zaffre.execution.WorkClass;
+import dev.zaffre.memory.MemoryArbiter;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.SpillSpace;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,15 +28,18 @@ import java.util.concurrent.TimeUnit;
 /** The threads, memory and streams with which a node runs tasks. */
 public final class TaskHost implements AutoCloseable {
     private static final int MIN_IO_THREAD_COUNT = 4;
-    private static final long LONG_SCAN_ROW_COUNT = 2_000_000;
+
     private static final int IDLE_SECONDS_BEFORE_TRIM = 120;
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration RESUMPTION_INTERVAL = Duration.ofMillis(250);
+
     private final MemoryPool pool;
+    private final MemoryArbiter arbiter;
     private final TaskScheduler scheduler;
     private final ExchangeService exchanges;
     private final ExecutorService ioExecutor;
-    private final Path spillDirectory;
+    private final SpillSpace spillSpace;
     private final int batchSize;
     private final Set<LocalAttempt> attempts = ConcurrentHashMap.newKeySet();
     private volatile long lastStartNanos = System.nanoTime();
@@ -41,7 +47,13 @@ public final class TaskHost implements AutoCloseable {
     public TaskHost(NodeOptions options, Transport transport, MemoryPool pool, int threadCount, Metrics metrics) {
         this.pool = pool;
         batchSize = options.configuration().get(DispatchSettings.BATCH_SIZE);
-        spillDirectory = ScratchDirectories.prepareDirectory(options.directory().resolve("spill"), "*");
+        Path spillDirectory =
+                ScratchDirectories.prepareDirectory(options.directory().resolve("spill"), "*");
+        long spillLimit = options.configuration()
+                .get(DispatchSettings.SPILL_LIMIT)
+                .orElse(spillDirectory.toFile().getTotalSpace() / 2);
+        spillSpace = new SpillSpace(spillDirectory, DispatchSettings.SPILL_LIMIT.key(), spillLimit);
+        arbiter = new MemoryArbiter(pool);
         scheduler = new TaskScheduler(threadCount);
         exchanges = new ExchangeService(transport, threadCount);
         ioExecutor = Executors.newFixedThreadPool(
@@ -53,7 +65,13 @@ public final class TaskHost implements AutoCloseable {
                 () -> attempts.stream()
                         .mapToLong(LocalAttempt::countActiveTasks)
                         .sum());
+        metrics.registerGauge("zaffre_spill_bytes", "Disk space of spill files.", spillSpace::getUsedBytes);
         Timers.scheduleRepeatedly(transport.getScheduler(), RECLAIM_INTERVAL, this::reclaimMemory);
+        Timers.scheduleRepeatedly(transport.getScheduler(), RESUMPTION_INTERVAL, arbiter::resumeOldestQuery);
+    }
+
+    public MemoryArbiter getMemoryArbiter() {
+        return arbiter;
     }
 
     /** Runs {@code listener} whenever the short queries have no more work for the moment. */
@@ -61,22 +79,23 @@ public final class TaskHost implements AutoCloseable {
         scheduler.setBurstEndListener(listener);
     }
 
-    /** Creates the tasks of {@code groups}. A large scan makes a SHORT attempt LONG. The caller starts or cancels them. */
+    /** Creates the tasks of {@code groups}. The caller starts or cancels them. */
     public LocalAttempt createAttempt(
-            String attemptId, List<TaskGroup> groups, NodeBindings bindings, WorkClass workClass, boolean isTimed) {
+            String attemptId,
+            List<TaskGroup> groups,
+            NodeBindings bindings,
+            Workload workload,
+            WorkClass workClass,
+            boolean isTimed) {
         lastStartNanos = System.nanoTime();
-        long scannedRowCount =
-                groups.stream().mapToLong(TaskGroup::countScannedRows).sum();
+        int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
         FragmentContext fragment = new FragmentContext(
                 attemptId,
                 batchSize,
-                pool.createContext(),
-                new CpuAccount(
-                        workClass == WorkClass.SHORT && scannedRowCount > LONG_SCAN_ROW_COUNT
-                                ? WorkClass.LONG
-                                : workClass),
+                arbiter.openQuery(workload, taskCount),
+                new CpuAccount(workload, workClass),
                 ioExecutor,
-                spillDirectory);
+                spillSpace.createAccount(workload.user()));
         LocalAttempt attempt =
                 new LocalAttempt(fragment, exchanges.openAttempt(attemptId), groups, bindings, scheduler, isTimed);
         attempts.add(attempt);

@@ -33,6 +33,11 @@ public abstract class DelegatingFrameSink implements FrameSink {
     }
 
     @Override
+    public boolean spillFrames(long maxResidentBytes) {
+        return delegate.spillFrames(maxResidentBytes);
+    }
+
+    @Override
     public void close() {
         delegate.close();
     }

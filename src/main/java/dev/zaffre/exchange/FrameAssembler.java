@@ -30,9 +30,13 @@ final class FrameAssembler {
 
     private final List<FrameSink> sinks;
     private final List<BatchBuilder> builders = new ArrayList<>();
-    private final BatchEncoder encoder;
+    private final List<Type> types;
+    private final List<Integer> hashKeys;
+    private final MemoryContext parentMemory;
+    private MemoryContext memory;
+    private BatchEncoder encoder;
     private final @Nullable RowHasher hasher;
-    private final @Nullable RowClusterer clusterer;
+    private @Nullable RowClusterer clusterer;
     private final long maxFrameSize;
 
     /** Whether a frame takes fewer bytes for each row the larger it is, so that the size that a sink prefers is ignored. */
@@ -47,17 +51,20 @@ final class FrameAssembler {
 
     /** With {@code hashKeys}, the rows of a frame may be reordered. */
     FrameAssembler(
-            List<Type> types, List<FrameSink> sinks, List<Integer> hashKeys, boolean hashesRows, MemoryContext memory) {
+            List<Type> types,
+            List<FrameSink> sinks,
+            List<Integer> hashKeys,
+            boolean hashesRows,
+            MemoryContext parentMemory) {
+        this.types = types;
         this.sinks = sinks;
-        encoder = new BatchEncoder(memory);
+        this.hashKeys = hashKeys;
+        this.parentMemory = parentMemory;
         hasher = hashesRows ? new RowHasher() : null;
-        boolean hasIntegerKey =
-                hashKeys.size() == 1 && types.get(hashKeys.getFirst()).getLayout() == Layout.LONG;
-        clusterer = hasIntegerKey ? new RowClusterer(types, hashKeys.getFirst(), memory) : null;
-        prefersLargeFrames = hasIntegerKey;
-        long bufferedBytes = Math.min(MAX_BUFFERED_BYTES, memory.getPool().getLimit() / 128);
+        prefersLargeFrames = hasIntegerKey();
+        long bufferedBytes = Math.min(MAX_BUFFERED_BYTES, parentMemory.getPool().getLimit() / 128);
         maxFrameSize = Math.clamp(bufferedBytes / sinks.size(), MIN_FRAME_SIZE, MAX_FRAME_SIZE);
-        sinks.forEach(_ -> builders.add(new BatchBuilder(types, memory)));
+        createBuffers();
     }
 
     /** Appends rows for the only sink. A frame never mixes sources. */
@@ -85,6 +92,25 @@ final class FrameAssembler {
         for (int sinkIndex = 0; sinkIndex < sinks.size(); sinkIndex++) {
             writeFrame(sinkIndex, endsSource);
         }
+    }
+
+    /** Writes every collected row, and frees the memory in which rows are collected and encoded. */
+    void releaseBuffers() {
+        writeFrames(false);
+        memory.close();
+        createBuffers();
+    }
+
+    private void createBuffers() {
+        memory = parentMemory.createChild();
+        encoder = new BatchEncoder(memory);
+        clusterer = hasIntegerKey() ? new RowClusterer(types, hashKeys.getFirst(), memory) : null;
+        builders.clear();
+        sinks.forEach(_ -> builders.add(new BatchBuilder(types, memory)));
+    }
+
+    private boolean hasIntegerKey() {
+        return hashKeys.size() == 1 && types.get(hashKeys.getFirst()).getLayout() == Layout.LONG;
     }
 
     /** A full frame is written only when more rows come, so that the last frame of a source is known as such. */

@@ -22,5 +22,13 @@ public interface FrameSink {
     @Nullable
     CompletableFuture<?> flush();
 
+    /**
+     * Starts to move queued frames to disk while over {@code maxResidentBytes} are in memory. Returns whether to call again
+     * after the future of {@link #flush}.
+     */
+    default boolean spillFrames(long maxResidentBytes) {
+        return false;
+    }
+
     default void close() {}
 }

@@ -103,9 +103,9 @@ public final class InboundStreams {
         if (consumedBytes[inputIndex] - acknowledgedBytes[inputIndex] < windows[inputIndex] / 4) {
             return;
         }
-        boolean isMemoryScarce = pool.getUsedBytes() > pool.getLimit() / 2;
+
         windows[inputIndex] =
-                isMemoryScarce ? StreamMessages.INITIAL_WINDOW : Math.min(maxWindow, 2 * windows[inputIndex]);
+                pool.isScarce() ? StreamMessages.INITIAL_WINDOW : Math.min(maxWindow, 2 * windows[inputIndex]);
         acknowledgedBytes[inputIndex] = consumedBytes[inputIndex];
         delivery.connection()
                 .send(

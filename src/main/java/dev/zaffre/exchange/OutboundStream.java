@@ -6,6 +6,7 @@ import dev.zaffre.exchange.StreamMessages.Data;
 import dev.zaffre.exchange.StreamMessages.End;
 import dev.zaffre.exchange.StreamMessages.StreamId;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.spill.FrameQueue;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Payloads;
@@ -21,14 +22,14 @@ final class OutboundStream implements FrameSink {
     private static final int MAX_FRAME_SIZE = 640 << 10;
     private static final int MAX_BATCHED_FRAME_SIZE = 16 << 10;
 
-    /** The bytes are in the task's memory, whose pool reuses pages; Netty's would fault them in for each long queue. */
-    private record QueuedFrame(FrameTag tag, Buffer bytes) {}
-
     private final StreamId id;
     private final Connection connection;
     private final OperatorContext context;
     private final SendMode mode;
-    private final ArrayDeque<QueuedFrame> queue = new ArrayDeque<>();
+    /** The frames are in the task's memory, whose pool reuses pages; Netty's would fault them in for each long queue. */
+    private final FrameQueue frames;
+
+    private final ArrayDeque<FrameTag> tags = new ArrayDeque<>();
     private long nextSequence;
     private long sentBytes;
     private long rowCount;
@@ -49,6 +50,7 @@ final class OutboundStream implements FrameSink {
         this.connection = connection;
         this.context = context;
         this.mode = mode;
+        frames = new FrameQueue(context);
     }
 
     @Override
@@ -58,9 +60,8 @@ final class OutboundStream implements FrameSink {
 
     @Override
     public void write(Buffer frame, FrameTag tag) {
-        Buffer bytes = context.getMemory().allocate(frame.size());
-        frame.copyTo(0, bytes, 0, frame.size());
-        queue.add(new QueuedFrame(tag, bytes));
+        frames.add(frame);
+        tags.add(tag);
         rowCount += tag.rowCount();
     }
 
@@ -72,7 +73,11 @@ final class OutboundStream implements FrameSink {
 
     @Override
     public @Nullable CompletableFuture<?> flush() {
-        while (!queue.isEmpty()) {
+        while (!tags.isEmpty()) {
+            CompletableFuture<?> transfer = frames.getBlocker();
+            if (transfer != null) {
+                return transfer;
+            }
             CompletableFuture<?> credit = findMissingCredit();
             if (credit != null) {
                 return mode == SendMode.RUN_AHEAD
@@ -81,9 +86,11 @@ final class OutboundStream implements FrameSink {
                         ? null
                         : credit;
             }
-            QueuedFrame frame = queue.remove();
-            send(frame.tag(), Payloads.copyOf(frame.bytes().asSegment()));
-            context.getMemory().free(frame.bytes());
+            CompletableFuture<?> read = frames.loadFirst();
+            if (read != null) {
+                return read;
+            }
+            send(tags.remove(), frames.removeFirst(frame -> Payloads.copyOf(frame.asSegment())));
         }
         if (unsentEnd != null) {
             send(null, Unpooled.EMPTY_BUFFER);
@@ -92,9 +99,14 @@ final class OutboundStream implements FrameSink {
     }
 
     @Override
+    public boolean spillFrames(long maxResidentBytes) {
+        return frames.spillFrames(maxResidentBytes);
+    }
+
+    @Override
     public void close() {
-        queue.forEach(frame -> context.getMemory().free(frame.bytes()));
-        queue.clear();
+        frames.close();
+        tags.clear();
     }
 
     void addCredit(Credit credit) {
@@ -115,7 +127,7 @@ final class OutboundStream implements FrameSink {
     /** Sends one message, with the end marker if nothing else is left. */
     private void send(@Nullable FrameTag tag, ByteBuf payload) {
         End end = null;
-        if (queue.isEmpty()) {
+        if (tags.isEmpty()) {
             end = unsentEnd;
             unsentEnd = null;
         }

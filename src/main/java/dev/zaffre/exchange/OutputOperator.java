@@ -18,6 +18,9 @@ public final class OutputOperator implements Operator {
     /** Rows for a single sink wait this long for a full batch, so that a selective query streams its first rows. */
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** A slow consumer's queue of up to this size stays in memory, since each of its frames would be spilled in turn. */
+    private static final long MAX_RESIDENT_QUEUE_BYTES = 2L * Batch.MAX_BYTE_COUNT;
+
     private final List<FrameSink> sinks;
     private final @Nullable Partitioner partitioner;
     private final Supplier<SplitCoverage> coverage;
@@ -32,6 +35,7 @@ public final class OutputOperator implements Operator {
     private long delayStartNanos = System.nanoTime();
     private @Nullable CompletableFuture<?> blocker;
     private boolean inputFinished;
+    private boolean isConsumerIdle;
 
     /**
      * Creates the operator.
@@ -111,6 +115,25 @@ public final class OutputOperator implements Operator {
     @Override
     public @Nullable CompletableFuture<?> getBlocker() {
         return blocker;
+    }
+
+    @Override
+    public boolean releaseMemory() {
+        boolean isSpilling = false;
+        for (FrameSink sink : sinks) {
+            isSpilling |= sink.spillFrames(isConsumerIdle ? 0 : MAX_RESIDENT_QUEUE_BYTES);
+        }
+        isConsumerIdle = false;
+        if (isSpilling) {
+            flushSinks();
+        }
+        return isSpilling;
+    }
+
+    @Override
+    public void releaseBuffers() {
+        assembler.releaseBuffers();
+        isConsumerIdle = true;
     }
 
     @Override

@@ -1,15 +1,10 @@
 package dev.zaffre.execution;
 
+import dev.zaffre.common.Workload;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The CPU time that one query has used on one node, which sets its priority for CPU, network and lookups. */
 public final class CpuAccount {
-    /** The CPU time, in milliseconds, at which a query moves to the next level. */
-    private static final long[] LEVEL_LIMITS = {15, 150, 1_000, 2_000};
-    /** A query that is known to be long leaves the interactive levels to others, and soon joins the queue of its kind. */
-    private static final long[] LONG_QUERY_LEVEL_LIMITS = {0, 0, 100, 2_000};
-
-    private static final int SHARED_BUILD_LEVEL = 6;
 
     /** The CPU time after which a query goes behind the others of its level. */
     private static final long TURN_NANOS = 5_000_000_000L;
@@ -17,15 +12,17 @@ public final class CpuAccount {
     private final AtomicLong usedNanos = new AtomicLong();
     private final long startNanos = System.nanoTime();
     private volatile long turnStartNanos = startNanos;
+    private final Workload workload;
     private final WorkClass workClass;
     private volatile boolean isStreaming;
 
-    /** Creates the account of a query that is not known to be long. */
+    /** Creates the account of interactive work that belongs to no user. */
     public CpuAccount() {
-        this(WorkClass.SHORT);
+        this(Workload.SYSTEM, WorkClass.INTERACTIVE);
     }
 
-    public CpuAccount(WorkClass workClass) {
+    public CpuAccount(Workload workload, WorkClass workClass) {
+        this.workload = workload;
         this.workClass = workClass;
     }
 
@@ -43,22 +40,8 @@ public final class CpuAccount {
         return usedNanos.get();
     }
 
-    /** Returns the priority level: from 0, the most urgent, to 5 for a query, and 6 for a shared build. */
-    public int getLevel() {
-        if (workClass == WorkClass.SHARED_BUILD) {
-            return SHARED_BUILD_LEVEL;
-        }
-        long[] levelLimits = workClass == WorkClass.LONG ? LONG_QUERY_LEVEL_LIMITS : LEVEL_LIMITS;
-        long usedMillis = usedNanos.get() / 1_000_000;
-        int level = 0;
-        while (level < levelLimits.length && usedMillis >= levelLimits[level]) {
-            level++;
-        }
-        return level == levelLimits.length && isStreaming ? level + 1 : level;
-    }
-
     /**
-     * Records that result rows leave as they are scanned. Once the query is long, it yields to sorts and aggregations,
+     * Records that result rows leave as they are scanned. As batch work, the query then yields to sorts and aggregations,
      * which hold memory and whose clients have no rows yet.
      */
     public void markStreaming() {
@@ -67,7 +50,22 @@ public final class CpuAccount {
 
     /** Returns whether the query is still short enough to go ahead of bulk traffic. */
     public boolean isInteractive() {
-        return getLevel() <= 1;
+        return getWorkClass() == WorkClass.INTERACTIVE;
+    }
+
+    /** Returns the current class: an interactive query becomes batch work after {@link Workload#interactiveCpuNanos}. */
+    WorkClass getWorkClass() {
+        return workClass == WorkClass.INTERACTIVE && usedNanos.get() >= workload.interactiveCpuNanos()
+                ? WorkClass.BATCH
+                : workClass;
+    }
+
+    Workload getWorkload() {
+        return workload;
+    }
+
+    boolean isStreaming() {
+        return isStreaming;
     }
 
     void add(long nanos) {

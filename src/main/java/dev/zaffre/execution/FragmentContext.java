@@ -1,7 +1,8 @@
 package dev.zaffre.execution;
 
 import dev.zaffre.memory.MemoryContext;
-import java.nio.file.Path;
+import dev.zaffre.memory.QueryMemory;
+import dev.zaffre.memory.SpillSpace;
 import java.util.concurrent.Executor;
 
 /**
@@ -9,14 +10,17 @@ import java.util.concurrent.Executor;
  *
  * @param queryId identifies one attempt of a query
  * @param batchSize the most rows in a batch
- * @param memory for state that tasks share; it is freed when the query ends on this node
  * @param ioExecutor for blocking I/O that does not touch query memory; see {@link OperatorContext#runIo}
- * @param spillDirectory an existing directory that the node's queries share
  */
 public record FragmentContext(
         String queryId,
         int batchSize,
-        MemoryContext memory,
+        QueryMemory queryMemory,
         CpuAccount cpuAccount,
         Executor ioExecutor,
-        Path spillDirectory) {}
+        SpillSpace.Account spillAccount) {
+    /** Returns the memory for state that tasks share; it is freed when the query ends on this node. */
+    public MemoryContext memory() {
+        return queryMemory.getContext();
+    }
+}

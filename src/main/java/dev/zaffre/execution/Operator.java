@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Batches are borrowed. An input batch stays valid while {@link #needsInput} is false. An output batch may alias the
  * input or the operator's own memory, which the operator may reuse in its next {@link #getOutput} or {@link #addInput}:
  * the {@link Pipeline} makes neither call while a later operator still uses the batch. Batches have from 1 to
- * {@link FragmentContext#batchSize} rows.
+ * {@link FragmentContext#batchSize} rows. Input batches are also bounded by {@link Batch#MAX_BYTE_COUNT}.
  */
 public interface Operator {
     /** Returns whether the operator is done with its last input and accepts another. A source returns false. */
@@ -42,11 +42,26 @@ public interface Operator {
     }
 
     /**
-     * Asks the operator to release memory that it can spill or recompute, because the task waits for a slow consumer.
+     * Asks the operator to release memory that it can spill or recompute, because the task waits for a slow consumer
+     * or for memory.
      * Returns whether it has more to do; it is then called again, after its blocker if it has one. Its last output
      * batch, string bytes included, must stay valid.
      */
     default boolean releaseMemory() {
+        return false;
+    }
+
+    /**
+     * Frees the scratch memory that the next call can allocate again, because the task's consumer is idle. No later operator
+     * uses the last output batch any more.
+     */
+    default void releaseBuffers() {}
+
+    /**
+     * Returns whether one row may take much time or memory, as in a function of strings. The {@link Pipeline} then sizes the
+     * operator's input batches by its measured cost. It is called before the first {@link #addInput}.
+     */
+    default boolean hasUnboundedRowCost() {
         return false;
     }
 

@@ -37,7 +37,8 @@ public final class OperatorContext {
         fragment.ioExecutor().execute(() -> {
             try {
                 result.complete(operation.call());
-            } catch (Exception | LinkageError | AssertionError e) {
+            } catch (Throwable e) {
+                // Reading a mapped file on a failing disk throws InternalError.
                 result.completeExceptionally(e);
             }
         });

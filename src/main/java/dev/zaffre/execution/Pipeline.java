@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * batches valid. Not thread-safe.
  */
 public final class Pipeline {
-    private final List<Operator> operators = new ArrayList<>();
-    private final List<OperatorContext> contexts = new ArrayList<>();
+    private final List<PipelineStage> stages = new ArrayList<>();
     private final List<CompletableFuture<?>> closings = new ArrayList<>();
     /** The operators before this index are closed. */
     private int firstOpenIndex;
@@ -25,53 +24,56 @@ public final class Pipeline {
     public void addOperator(OperatorFactory factory, FragmentContext fragment) {
         OperatorContext context = new OperatorContext(fragment);
         try {
-            operators.add(factory.createOperator(context));
+            stages.add(new PipelineStage(factory.createOperator(context), context));
         } catch (RuntimeException e) {
             context.getMemory().close();
             throw e;
         }
-        contexts.add(context);
     }
 
     public boolean isFinished() {
-        return operators.getLast().isFinished();
+        return stages.getLast().operator.isFinished();
     }
 
     /** Does one unit of work, and returns the future to wait for if none was possible. */
     public @Nullable CompletableFuture<?> advance() {
-        for (int index = operators.size() - 1; ; index--) {
-            Operator operator = operators.get(index);
-            Batch batch = operator.isFinished() ? null : operator.getOutput();
+        for (int index = stages.size() - 1; ; index--) {
+            PipelineStage stage = stages.get(index);
+            Batch batch = stage.operator.isFinished() ? null : stage.getOutput();
             if (batch != null) {
-                operators.get(index + 1).addInput(batch);
+                stages.get(index + 1).addInput(batch);
                 return null;
             }
-            if (operator.isFinished()) {
-                if (index + 1 < operators.size()) {
-                    operators.get(index + 1).finishInput();
+            if (stage.operator.isFinished()) {
+                if (index + 1 < stages.size()) {
+                    stages.get(index + 1).operator.finishInput();
                     closeOperatorsBefore(index + 1);
                 }
                 return null;
             }
-            if (index == firstOpenIndex || !operator.needsInput()) {
+            if (index == firstOpenIndex || !stage.operator.needsInput()) {
                 stalledIndex = index;
                 return findBlocker();
+            }
+            if (stage.hasPendingInput()) {
+                stage.addNextSlice();
+                return null;
             }
         }
     }
 
     /** Returns whether the last call of {@link #advance} waited for the sink. */
     public boolean isBlockedBySink() {
-        return stalledIndex == operators.size() - 1;
+        return stalledIndex == stages.size() - 1;
     }
 
     /**
-     * Asks the operators to release memory while the sink is blocked, and returns the future after which to call again;
+     * Asks the operators to release memory while the task waits, and returns the future after which to call again;
      * absent if they have nothing more to release.
      */
     public @Nullable CompletableFuture<?> releaseMemory() {
-        for (int index = operators.size() - 1; index >= firstOpenIndex; index--) {
-            Operator operator = operators.get(index);
+        for (int index = stages.size() - 1; index >= firstOpenIndex; index--) {
+            Operator operator = stages.get(index).operator;
             if (operator.releaseMemory()) {
                 CompletableFuture<?> blocker = operator.getBlocker();
                 return blocker != null ? blocker : CompletableFuture.completedFuture(null);
@@ -80,20 +82,31 @@ public final class Pipeline {
         return null;
     }
 
+    /** Frees the scratch memory of the operators whose last output is not in use. A sink is done with a batch at once. */
+    public void releaseBuffers() {
+        for (int index = stages.size() - 1; index >= firstOpenIndex; index--) {
+            PipelineStage stage = stages.get(index);
+            stage.operator.releaseBuffers();
+            if (stage.hasPendingInput() || (index < stages.size() - 1 && !stage.operator.needsInput())) {
+                return;
+            }
+        }
+    }
+
     /** Closes every operator; the future completes when their memory is freed. */
     public CompletableFuture<?> close() {
-        closeOperatorsBefore(operators.size());
+        closeOperatorsBefore(stages.size());
         return Futures.whenAllEnd(closings);
     }
 
     private @Nullable CompletableFuture<?> findBlocker() {
-        CompletableFuture<?> stalledBlocker = operators.get(stalledIndex).getBlocker();
+        CompletableFuture<?> stalledBlocker = stages.get(stalledIndex).operator.getBlocker();
         if (stalledBlocker == null) {
             return null;
         }
         List<CompletableFuture<?>> blockers = new ArrayList<>(List.of(stalledBlocker));
-        for (Operator operator : operators.subList(stalledIndex + 1, operators.size())) {
-            CompletableFuture<?> blocker = operator.getBlocker();
+        for (PipelineStage stage : stages.subList(stalledIndex + 1, stages.size())) {
+            CompletableFuture<?> blocker = stage.operator.getBlocker();
             if (blocker != null) {
                 blockers.add(blocker);
             }
@@ -105,8 +118,8 @@ public final class Pipeline {
 
     private void closeOperatorsBefore(int endIndex) {
         for (; firstOpenIndex < endIndex; firstOpenIndex++) {
-            Operator operator = operators.get(firstOpenIndex);
-            OperatorContext context = contexts.get(firstOpenIndex);
+            Operator operator = stages.get(firstOpenIndex).operator;
+            OperatorContext context = stages.get(firstOpenIndex).context;
             closings.add(context.whenIoIsDone().handle((_, _) -> {
                 try {
                     operator.close();

@@ -1,8 +1,6 @@
 package dev.zaffre.execution;
 
 import dev.zaffre.columnar.Batch;
-import dev.zaffre.columnar.Layout;
-import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.StepStatistics;
 import java.util.concurrent.CompletableFuture;
@@ -39,18 +37,6 @@ public final class StepMeter {
     public StepStatistics getStatistics() {
         return new StepStatistics(
                 taskCount, rowCount.get(), byteCount.get(), runNanos.get(), waitNanos.get(), peakMemoryBytes.get());
-    }
-
-    /** A dictionary is shared between batches, so only its codes count. */
-    private static long computeByteCount(Batch batch) {
-        long size = 0;
-        for (Vector column : batch.columns()) {
-            size += (long) Long.BYTES * column.getWordCount() * batch.rowCount();
-            if (column.getLayout() == Layout.STRING && column.dictionary() == null) {
-                size += column.sumStringLengths(batch.rowCount());
-            }
-        }
-        return size;
     }
 
     private final class MeteredOperator implements Operator {
@@ -94,7 +80,7 @@ public final class StepMeter {
             if (batch != null && countsOutput) {
                 rowCount.addAndGet(batch.rowCount());
                 if (isTimed) {
-                    byteCount.addAndGet(computeByteCount(batch));
+                    byteCount.addAndGet(batch.computeByteCount());
                 }
             }
             return batch;
@@ -123,6 +109,16 @@ public final class StepMeter {
             boolean hasMoreWork = operator.releaseMemory();
             endCall();
             return hasMoreWork;
+        }
+
+        @Override
+        public void releaseBuffers() {
+            operator.releaseBuffers();
+        }
+
+        @Override
+        public boolean hasUnboundedRowCost() {
+            return operator.hasUnboundedRowCost();
         }
 
         @Override

@@ -1,7 +1,6 @@
 package dev.zaffre.execution;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.zaffre.memory.MemoryPool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +13,9 @@ public final class Task {
     private static final long SHORT_BACKPRESSURE_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** After this much waiting for its consumer, a task spills in any case. */
     private static final long LONG_BACKPRESSURE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A consumer that takes nothing for this long is idle, and a task that spills for it also frees its buffers. */
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private enum State {
         /** Not started, or blocked. Next: QUEUED. */
@@ -35,6 +37,11 @@ public final class Task {
     private boolean operatorsCreated;
     private long backpressureNanos;
     private long blockedSinceNanos;
+    /** When the pipeline last did anything but wait for its sink. */
+    private long lastProgressNanos;
+
+    private boolean hasProgressed = true;
+
     private volatile boolean blockedBySink;
     private volatile boolean cancelled;
 
@@ -118,10 +125,15 @@ public final class Task {
             backpressureNanos += System.nanoTime() - blockedSinceNanos;
         }
         do {
+            CompletableFuture<?> resumption = fragment.queryMemory().getBlocker();
+            if (resumption != null) {
+                return releaseMemoryUntil(resumption);
+            }
             CompletableFuture<?> blocker = pipeline.advance();
             if (blocker != null && !blocker.isDone()) {
                 return pipeline.isBlockedBySink() ? handleBackpressure(blocker) : blocker;
             }
+            hasProgressed |= blocker == null;
         } while (!pipeline.isFinished() && !cancelled && mayContinue.getAsBoolean());
         return null;
     }
@@ -129,11 +141,26 @@ public final class Task {
     private CompletableFuture<?> handleBackpressure(CompletableFuture<?> blocker) {
         blockedSinceNanos = System.nanoTime();
         blockedBySink = true;
-        MemoryPool pool = fragment.memory().getPool();
-        boolean isMemoryScarce = pool.getUsedBytes() > pool.getLimit() / 2;
-        if (backpressureNanos < (isMemoryScarce ? SHORT_BACKPRESSURE_NANOS : LONG_BACKPRESSURE_NANOS)) {
+        if (hasProgressed) {
+            hasProgressed = false;
+            lastProgressNanos = blockedSinceNanos;
+        }
+        boolean isConsumerIdle = blockedSinceNanos - lastProgressNanos >= IDLE_NANOS;
+        if (isConsumerIdle) {
+            fragment.queryMemory().releaseMinimum();
+        }
+        if (backpressureNanos
+                < (fragment.memory().getPool().isScarce() ? SHORT_BACKPRESSURE_NANOS : LONG_BACKPRESSURE_NANOS)) {
             return blocker;
         }
+        if (isConsumerIdle) {
+            pipeline.releaseBuffers();
+        }
+        return releaseMemoryUntil(blocker);
+    }
+
+    /** Does one unit of spilling, and returns the future after which the task should run again. */
+    private CompletableFuture<?> releaseMemoryUntil(CompletableFuture<?> blocker) {
         CompletableFuture<?> release = pipeline.releaseMemory();
         return release == null ? blocker : CompletableFuture.anyOf(blocker, release);
     }

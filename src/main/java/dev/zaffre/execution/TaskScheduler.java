@@ -1,10 +1,8 @@
 package dev.zaffre.execution;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.ArrayList;
+import dev.zaffre.common.Workload;
 import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -13,52 +11,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs tasks in time slices on a fixed number of threads.
  *
- * <p>A query is demoted by its {@link CpuAccount} as it uses CPU. The levels that have work share the CPU
- * by weight (stride scheduling), so short queries go first and long ones keep a guaranteed share. Within a level the
- * oldest query runs first, which keeps few queries half done and holding memory; no query waits long, because the older
- * ones leave the level. In levels 4 and 5, which no query leaves, queries take turns of several seconds. Level 6
- * is for shared builds.
+ * <p>The CPU is divided by weight among the {@link WorkClass}es, then among users, then among a user's applications, and then
+ * among levels. A query moves up a level whenever its CPU time quadruples, and the lowest level that has work gets most of
+ * the time, so short queries go first at any data size and long ones keep a share. Within a level the oldest query runs
+ * first, in turns of several seconds, which keeps few queries half done and holding memory.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long SHORT_SLICE_NANOS = 1_000_000;
     /** While no interactive task waits, a task keeps its core for longer, and its hash table stays in that core's cache. */
     private static final long LONG_SLICE_NANOS = 10_000_000;
 
-    private static final int[] LEVEL_WEIGHTS = {256, 96, 12, 8, 8, 2, 256};
+    /** Of interactive work and of shared builds, against 1 for batch work. */
+    private static final double PRIORITY_WEIGHT = 16;
+    /** Of interactive work whose queue never drains: priority no longer gives it low latency, and would starve the rest. */
+    private static final double SATURATED_WEIGHT = 0.75;
+    /** Of batch work whose rows leave as they are scanned, against 1 for the user's other applications. */
+    private static final double STREAMING_WEIGHT = 0.25;
 
-    /** The share of the threads' time that interactive tasks may use at their level's full weight. */
-    private static final double INTERACTIVE_SHARE = 0.3;
-    /** The least budget. On one core, a slice's time includes that of the network thread, which preempts it. */
-    private static final double MIN_INTERACTIVE_CORE_COUNT = 0.5;
-    /** For each thread, the time beyond that share that a burst of interactive tasks may use. */
-    private static final long INTERACTIVE_BURST_NANOS = 4_000_000_000L;
-    /** How many times more a level is charged for time beyond the budget. */
-    private static final int OVER_BUDGET_PENALTY = 128;
-
-    private record Entry(Task task, CpuAccount account, Level level, long rank, long sequence, boolean interactive) {}
-
-    private static final class Level {
-        final PriorityQueue<Entry> queue =
-                new PriorityQueue<>(Comparator.comparingLong(Entry::rank).thenComparingLong(Entry::sequence));
-        final int weight;
-        long virtualNanos;
-
-        Level(int weight) {
-            this.weight = weight;
-        }
-    }
+    private record Entry(
+            Task task, CpuAccount account, FairQueue<Entry> leaf, long rank, long sequence, boolean interactive) {}
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition workAvailable = lock.newCondition();
-    private final List<Level> levels = new ArrayList<>();
+    private final int threadCount;
     private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
     private volatile Runnable burstEndListener = () -> {};
 
     @GuardedBy("lock")
-    private final CpuBudget interactiveBudget;
+    private final BacklogMeter interactiveBacklog = new BacklogMeter(System.nanoTime());
 
     @GuardedBy("lock")
-    private long virtualNanos;
+    private final FairQueue<Entry> queue =
+            new FairQueue<>(Comparator.comparingLong(Entry::rank).thenComparingLong(Entry::sequence));
 
     @GuardedBy("lock")
     private long nextSequence;
@@ -67,13 +51,7 @@ public final class TaskScheduler implements AutoCloseable {
     private boolean closed;
 
     public TaskScheduler(int threadCount) {
-        interactiveBudget = new CpuBudget(
-                Math.max(MIN_INTERACTIVE_CORE_COUNT, threadCount * INTERACTIVE_SHARE),
-                threadCount * INTERACTIVE_BURST_NANOS,
-                System.nanoTime());
-        for (int weight : LEVEL_WEIGHTS) {
-            levels.add(new Level(weight));
-        }
+        this.threadCount = threadCount;
         for (int index = 0; index < threadCount; index++) {
             Thread.ofPlatform().name("execution-" + index).daemon().start(this::runTasks);
         }
@@ -116,13 +94,36 @@ public final class TaskScheduler implements AutoCloseable {
 
     @GuardedBy("lock")
     private void addEntry(Task task, CpuAccount account, boolean urgent) {
-        Level level = levels.get(urgent ? 0 : account.getLevel());
+        WorkClass workClass = urgent ? WorkClass.INTERACTIVE : account.getWorkClass();
+        Workload workload = urgent ? Workload.SYSTEM : account.getWorkload();
+        boolean interactive = workClass == WorkClass.INTERACTIVE;
+        addQueuedInteractiveCount(interactive ? 1 : 0);
+        FairQueue<Entry> leaf = queue.getChild(workClass, getWeight(workClass))
+                .getChild(workload.user(), workload.weight())
+                .getChild(workload.application(), !interactive && account.isStreaming() ? STREAMING_WEIGHT : 1)
+                .getChild(new FairQueue.Priority(urgent ? 0 : computeLevel(account.getUsedNanos())));
         long rank = urgent ? Long.MIN_VALUE : account.getTurnStartNanos();
-        boolean interactive = urgent || account.isInteractive();
-        // An idle level accumulates no credit.
-        level.virtualNanos = Math.max(level.virtualNanos, virtualNanos);
-        level.queue.add(new Entry(task, account, level, rank, nextSequence++, interactive));
-        queuedInteractiveCount.addAndGet(interactive ? 1 : 0);
+        leaf.add(new Entry(task, account, leaf, rank, nextSequence++, interactive));
+    }
+
+    @GuardedBy("lock")
+    private double getWeight(WorkClass workClass) {
+        return switch (workClass) {
+            case INTERACTIVE -> interactiveBacklog.isSaturated() ? SATURATED_WEIGHT : PRIORITY_WEIGHT;
+            case BATCH -> 1;
+            case SHARED_BUILD -> PRIORITY_WEIGHT;
+        };
+    }
+
+    /** Level 0 lasts for four short slices on each thread. */
+    private int computeLevel(long usedNanos) {
+        long sliceCount = Math.max(1, usedNanos / (threadCount * SHORT_SLICE_NANOS));
+        return (Long.SIZE - 1 - Long.numberOfLeadingZeros(sliceCount)) / 2;
+    }
+
+    @GuardedBy("lock")
+    private void addQueuedInteractiveCount(int addedCount) {
+        interactiveBacklog.recordState(queuedInteractiveCount.getAndAdd(addedCount) > 0, System.nanoTime());
     }
 
     private void runTasks() {
@@ -144,24 +145,22 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     /**
-     * Charges the previous slice to its level, and waits for the next task; absent once closed. A runnable task is
+     * Charges the previous slice, and waits for the next task; absent once closed. A runnable task is
      * queued without waking another thread, which would move it to a core with a cold cache.
      */
     private @Nullable Entry takeEntry(@Nullable Entry previous, long elapsedNanos, boolean isPreviousRunnable) {
         lock.lock();
         try {
             if (previous != null) {
-                chargeLevel(previous, elapsedNanos);
+                previous.leaf().chargeTime(elapsedNanos);
                 if (isPreviousRunnable) {
                     addEntry(previous.task(), previous.account(), false);
                 }
             }
             while (true) {
-                Level next = findLevelWithLeastVirtualTime();
-                if (next != null) {
-                    virtualNanos = Math.max(virtualNanos, next.virtualNanos);
-                    Entry entry = next.queue.remove();
-                    queuedInteractiveCount.addAndGet(entry.interactive() ? -1 : 0);
+                if (!queue.isEmpty()) {
+                    Entry entry = queue.remove();
+                    addQueuedInteractiveCount(entry.interactive() ? -1 : 0);
                     return entry;
                 }
                 if (closed) {
@@ -172,21 +171,5 @@ public final class TaskScheduler implements AutoCloseable {
         } finally {
             lock.unlock();
         }
-    }
-
-    @GuardedBy("lock")
-    private void chargeLevel(Entry entry, long elapsedNanos) {
-        long excessNanos = entry.interactive() ? interactiveBudget.chargeTime(elapsedNanos, System.nanoTime()) : 0;
-        entry.level().virtualNanos += (elapsedNanos + excessNanos * OVER_BUDGET_PENALTY) / entry.level().weight;
-    }
-
-    private @Nullable Level findLevelWithLeastVirtualTime() {
-        Level best = null;
-        for (Level level : levels) {
-            if (!level.queue.isEmpty() && (best == null || level.virtualNanos < best.virtualNanos)) {
-                best = level;
-            }
-        }
-        return best;
     }
 }

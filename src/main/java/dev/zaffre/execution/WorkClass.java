@@ -1,10 +1,9 @@
 package dev.zaffre.execution;
 
-/** What a node knows about an attempt before it runs. With the CPU time used, it sets the {@link CpuAccount}'s level. */
+/** The kinds of work among which a {@link TaskScheduler} divides the CPU first. */
 public enum WorkClass {
-    /** A query that is not known to be long. */
-    SHORT,
-    LONG,
-    /** The build of a table's image. Queries of every level wait for it, so it is never demoted. */
+    INTERACTIVE,
+    BATCH,
+    /** The build of a table's image. Queries of both other classes wait for it, so it is never demoted. */
     SHARED_BUILD
 }

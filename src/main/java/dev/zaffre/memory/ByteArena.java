@@ -45,6 +45,15 @@ public final class ByteArena {
         allocatedBytes = 0;
     }
 
+    /** Invalidates every address, and frees all chunks. */
+    public void release() {
+        chunks.forEach(memory::free);
+        chunks.clear();
+        nextAddress = 0;
+        endAddress = -1;
+        allocatedBytes = 0;
+    }
+
     private void addChunk(long minimumSize) {
         long doubledSize =
                 chunks.isEmpty() ? MIN_CHUNK_SIZE : 2 * (chunks.getLast().size() + Buffer.PADDING);

@@ -20,16 +20,14 @@ public final class MemoryContext implements AutoCloseable {
     /** State of this size never has to spill, so that every operator makes progress. */
     private static final long GUARANTEED_BYTES = 1 << 20;
 
-    private static final double SPILL_THRESHOLD = 0.65;
-    /** Small state may grow after large state has begun to spill, so that short queries stay in memory. */
-    private static final double SMALL_STATE_SPILL_THRESHOLD = 0.85;
-
-    private static final int SMALL_STATE_DIVISOR = 64;
     /** Kept free below the thresholds, because the batches and frames of a spill do not shrink with the pool. */
     private static final long MAX_BUFFER_RESERVE = 4 << 20;
 
     private final MemoryPool pool;
     private final @Nullable MemoryContext parent;
+    /** Absent for memory that belongs to no query, such as a cache's. */
+    private final @Nullable QueryMemory query;
+
     private final AtomicLong usedBytes = new AtomicLong();
 
     @GuardedBy("this")
@@ -42,24 +40,28 @@ public final class MemoryContext implements AutoCloseable {
     private long externalBytes;
 
     @GuardedBy("this")
+    private long totalAllocatedBytes;
+
+    @GuardedBy("this")
     private boolean closed;
 
-    MemoryContext(MemoryPool pool, @Nullable MemoryContext parent) {
+    MemoryContext(MemoryPool pool, @Nullable MemoryContext parent, @Nullable QueryMemory query) {
         this.pool = pool;
         this.parent = parent;
+        this.query = query;
     }
 
     public synchronized MemoryContext createChild() {
         checkOpen();
-        MemoryContext child = new MemoryContext(pool, this);
+        MemoryContext child = new MemoryContext(pool, this, query);
         children.add(child);
         return child;
     }
 
     /**
-     * Returns {@code size} uninitialized bytes, followed by {@link Buffer#PADDING} more. It succeeds while other
-     * queries fill the pool, and throws MEMORY_LIMIT_EXCEEDED only when the top-level context alone exceeds the limit.
-     * State that can spill asks {@link #canGrow} first.
+     * Returns {@code size} uninitialized bytes, followed by {@link Buffer#PADDING} more. It throws MEMORY_LIMIT_EXCEEDED
+     * if the top-level context cannot fit by itself, and BUSY if it is a query's and other queries fill the pool. State that
+     * can spill asks {@link #canGrow} first.
      */
     public synchronized Buffer allocate(long size) {
         checkOpen();
@@ -69,6 +71,7 @@ public final class MemoryContext implements AutoCloseable {
         try {
             long address = pool.allocateBlock(blockSize);
             blockSizesByAddress.put(address, blockSize);
+            totalAllocatedBytes += blockSize;
             return new Buffer(address, size);
         } catch (ZaffreException e) {
             account(-blockSize);
@@ -116,17 +119,25 @@ public final class MemoryContext implements AutoCloseable {
 
     /** Returns whether the state in this context may grow by {@code byteCount}, or must spill or flush first. */
     public boolean canGrow(long byteCount) {
-        long grownSize = usedBytes.get() + byteCount;
-        double threshold =
-                grownSize <= pool.getLimit() / SMALL_STATE_DIVISOR ? SMALL_STATE_SPILL_THRESHOLD : SPILL_THRESHOLD;
+        if (usedBytes.get() + byteCount <= GUARANTEED_BYTES) {
+            return true;
+        }
+        double fraction = query == null
+                ? PressureThreshold.SPILL.aboveShare
+                : query.getArbiter().getFraction(PressureThreshold.SPILL, query, byteCount);
         long bufferReserve = Math.min(pool.getLimit() / 4, MAX_BUFFER_RESERVE);
-        return grownSize <= GUARANTEED_BYTES
-                || pool.getUsedBytes() + byteCount + bufferReserve <= pool.getLimit() * threshold;
+        return pool.getUsedBytes() + byteCount + bufferReserve <= pool.getLimit() * fraction
+                && (query == null || !query.exceedsUserLimit(fraction, byteCount + bufferReserve));
     }
 
     /** Returns the bytes of this context and its descendants. */
     public long getUsedBytes() {
         return usedBytes.get();
+    }
+
+    /** Returns the bytes that this context itself has allocated so far, including those that it has freed. */
+    public synchronized long getTotalAllocatedBytes() {
+        return totalAllocatedBytes;
     }
 
     public MemoryPool getPool() {
@@ -167,7 +178,9 @@ public final class MemoryContext implements AutoCloseable {
     }
 
     private void checkLimit(long byteCount) {
-        if (parent != null) {
+        if (query != null) {
+            query.getArbiter().checkCeiling(query, byteCount);
+        } else if (parent != null) {
             parent.checkLimit(byteCount);
         } else if (usedBytes.get() + byteCount > pool.getLimit()) {
             throw new ZaffreException(

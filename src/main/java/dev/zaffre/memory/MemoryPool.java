@@ -53,9 +53,9 @@ public final class MemoryPool {
         this.limit = limit;
     }
 
-    /** Returns a top-level context, such as a query's. Allocation fails when that one context exceeds the limit. */
+    /** Returns a top-level context outside any query. Allocation fails when that one context exceeds the limit. */
     public MemoryContext createContext() {
-        return new MemoryContext(this, null);
+        return new MemoryContext(this, null, null);
     }
 
     public long getLimit() {
@@ -64,6 +64,11 @@ public final class MemoryPool {
 
     public long getUsedBytes() {
         return usedBytes.get();
+    }
+
+    /** Returns whether buffers that only add speed should shrink. */
+    public boolean isScarce() {
+        return usedBytes.get() > limit * PressureThreshold.SHRINK_BUFFERS.aboveShare;
     }
 
     /** Returns every retained block to the system. */

@@ -5,10 +5,4 @@ import dev.zaffre.exchange.PeerMonitor;
 import dev.zaffre.transport.Transport;
 
 /** What all attempts on a worker share. */
-record TaskServices(
-        Transport transport,
-        TaskHost host,
-        DataServices data,
-        MemoryAdmission admission,
-        PeerMonitor monitor,
-        ScanTimer scanTimer) {}
+record TaskServices(Transport transport, TaskHost host, DataServices data, PeerMonitor monitor, ScanTimer scanTimer) {}

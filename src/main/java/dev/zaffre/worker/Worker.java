@@ -45,21 +45,20 @@ public final class Worker implements Node {
         host.setBurstEndListener(transport::flushBatches);
         services = createDataServices(options, transport, queryPool, metrics);
 
-        MemoryAdmission admission = new MemoryAdmission(queryPool);
         // The coordinator's detector goes first, because it knows whether moving a query is safe.
         Duration peerTimeout =
                 configuration.get(DispatchSettings.SUSPICION_TIMEOUT).multipliedBy(2);
         ScanTimer scanTimer = new ScanTimer();
-        AttemptRegistry attempts = new AttemptRegistry(new TaskServices(
-                transport, host, services, admission, new PeerMonitor(transport, peerTimeout), scanTimer));
+        AttemptRegistry attempts = new AttemptRegistry(
+                new TaskServices(transport, host, services, new PeerMonitor(transport, peerTimeout), scanTimer));
         transport.start();
 
         Duration heartbeatInterval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
         shutdown = new WorkerShutdown(transport.getScheduler(), heartbeatInterval, attempts::isEmpty);
         Supplier<Heartbeat> heartbeats = () -> new Heartbeat(
-                admission.hasMemoryPressure(),
+                host.getMemoryArbiter().hasMemoryPressure(),
                 shutdown.isStopping(),
-                admission.getTaskCount(),
+                host.getMemoryArbiter().getTaskCount(),
                 queryPool.getUsedBytes(),
                 scanTimer.getTimes());
         Join join = new Join(transport.getAddress(), threadCount, queryPool.getLimit());

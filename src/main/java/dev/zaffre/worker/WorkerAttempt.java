@@ -124,22 +124,15 @@ final class WorkerAttempt {
 
     private LocalAttempt startGroups(List<TaskGroup> groups, AttemptSpec spec, WorkerView view) {
         int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
-        services.admission().reserve(taskCount, spec.workload().interactive());
+        services.host().getMemoryArbiter().checkAdmission(spec.workload(), taskCount);
         WorkerBindings bindings = new WorkerBindings(
                 spec.images(),
                 spec.lookupVersions(),
                 services.data(),
                 index -> connect(index, view),
                 start.batched() ? SendMode.BATCHED : SendMode.IMMEDIATE);
-        LocalAttempt attempt;
-        try {
-            attempt = services.host()
-                    .createAttempt(start.attemptId(), groups, bindings, spec.getWorkClass(), spec.timed());
-        } catch (RuntimeException e) {
-            services.admission().release(taskCount);
-            throw e;
-        }
-        var _ = attempt.getEnd().whenComplete((_, _) -> services.admission().release(taskCount));
+        LocalAttempt attempt = services.host()
+                .createAttempt(start.attemptId(), groups, bindings, spec.workload(), spec.getWorkClass(), spec.timed());
         if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
             var _ = attempt.getEnd()
                     .thenRun(() -> services.scanTimer()

@@ -17,11 +17,13 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.memory.QueryMemory;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.AggregateCall.Function;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
+import dev.zaffre.testing.OperatorHarness;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,9 +186,9 @@ public final class OperatorBenchmark {
         int repetitionCount = shape.rowCount() < 100_000 ? 2000 : REPETITION_COUNT;
         List<Timing> timings = new ArrayList<>();
         for (int repetition = 0; repetition < repetitionCount; repetition++) {
-            try (MemoryContext memory = pool.createContext()) {
-                FragmentContext fragment = new FragmentContext(
-                        "query", BATCH_SIZE, memory, new CpuAccount(), executor, SpillHarness.TEMPORARY_DIRECTORY);
+            FragmentContext fragment = OperatorHarness.createFragment(
+                    pool, BATCH_SIZE, new CpuAccount(), executor, SpillHarness.TEMPORARY_DIRECTORY);
+            try (QueryMemory _ = fragment.queryMemory()) {
                 List<CompletableFuture<Timing>> tasks = IntStream.range(0, shape.taskCount())
                         .mapToObj(_ -> CompletableFuture.supplyAsync(() -> runTask(shape, fragment), executor))
                         .toList();

@@ -3,7 +3,9 @@ package dev.zaffre.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.common.Workload;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.testing.OperatorHarness;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -57,21 +59,32 @@ class TaskSchedulerTest {
     }
 
     @Test
-    void streamingLowersThePriorityOfALongQueryOnly() {
-        CpuAccount sorting = new CpuAccount();
-        CpuAccount streaming = new CpuAccount();
-        streaming.markStreaming();
-        assertThat(streaming.getLevel()).isEqualTo(sorting.getLevel());
+    void aQueryIsInteractiveUntilTheCpuTimeOfItsWorkload() {
+        Workload workload = new Workload("user", "default", 1, Long.MAX_VALUE, 0, true, 5_000_000_000L);
+        CpuAccount account = new CpuAccount(workload, WorkClass.INTERACTIVE);
+        account.add(workload.interactiveCpuNanos() - 1);
+        assertThat(account.isInteractive()).isTrue();
+        account.add(1);
+        assertThat(account.getWorkClass()).isEqualTo(WorkClass.BATCH);
+    }
 
-        sorting.add(Duration.ofMinutes(1).toNanos());
-        streaming.add(Duration.ofMinutes(1).toNanos());
-        assertThat(streaming.getLevel()).isGreaterThan(sorting.getLevel());
+    @Test
+    void anErrorOfAnIoThreadEndsTheTaskAndFreesItsMemory() {
+        Task task = startTask(context -> {
+            context.getMemory().allocate(1_000);
+            CompletableFuture<Void> io = context.runIo(() -> {
+                throw new InternalError("a fault occurred in an unsafe memory access");
+            });
+            return createWaiter(() -> io);
+        });
+        assertThat(task.getCompletion()).succeedsWithin(TIMEOUT);
+        assertThat(pool.getUsedBytes()).isZero();
     }
 
     @Test
     void aSharedBuildDoesNotWaitForTheTurnOfAnOlderLongQuery() {
-        CpuAccount exportAccount = new CpuAccount(WorkClass.LONG);
-        CpuAccount buildAccount = new CpuAccount(WorkClass.SHARED_BUILD);
+        CpuAccount exportAccount = new CpuAccount(Workload.SYSTEM, WorkClass.BATCH);
+        CpuAccount buildAccount = new CpuAccount(Workload.SYSTEM, WorkClass.SHARED_BUILD);
         exportAccount.add(Duration.ofMinutes(1).toNanos());
         buildAccount.add(Duration.ofMinutes(1).toNanos());
         long exportTurnStartNanos = exportAccount.getTurnStartNanos();
@@ -128,8 +141,8 @@ class TaskSchedulerTest {
     }
 
     private Task startTask(CpuAccount account, Function<OperatorContext, Operator> factory) {
-        FragmentContext fragment = new FragmentContext(
-                "query", 1, pool.createContext(), account, Thread::startVirtualThread, Path.of("."));
+        FragmentContext fragment =
+                OperatorHarness.createFragment(pool, 1, account, Thread::startVirtualThread, Path.of("."));
         Task task = new Task(scheduler, fragment, List.of(factory::apply));
         task.wake();
         return task;

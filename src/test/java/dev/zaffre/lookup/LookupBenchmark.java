@@ -17,9 +17,11 @@ import dev.zaffre.execution.StreamingOperator;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.QueryMemory;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.SourceTable;
+import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
@@ -168,9 +170,9 @@ public final class LookupBenchmark {
     private void runQuery(LookupService service, Buffer keys) {
         long taskRowCount = keys.size() / 8 / taskCount;
         LongAdder matchCount = new LongAdder();
-        try (MemoryContext queryMemory = queryPool.createContext()) {
-            FragmentContext fragment =
-                    new FragmentContext("query", BATCH_SIZE, queryMemory, new CpuAccount(), Runnable::run, Path.of(""));
+        FragmentContext fragment =
+                OperatorHarness.createFragment(queryPool, BATCH_SIZE, new CpuAccount(), Runnable::run, Path.of(""));
+        try (QueryMemory _ = fragment.queryMemory()) {
             OperatorFactory factory = service.createJoinFactory(join, LookupVersions.NONE, fragment);
             List<CompletableFuture<Void>> tasks = IntStream.range(0, taskCount)
                     .mapToObj(index -> keys.slice(8 * index * taskRowCount, 8 * taskRowCount))

@@ -40,7 +40,7 @@ class MemoryContextTest {
     }
 
     @Test
-    void onlyAQueryThatAloneExceedsTheLimitFails() {
+    void aContextOutsideAQueryFailsOnlyIfItAloneExceedsTheLimit() {
         try (MemoryContext other = pool.createContext()) {
             other.allocate(56 << 20);
             query.allocate(40 << 20);

@@ -6,17 +6,21 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Workload;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.execution.Pipeline;
 import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.execution.StreamingOperator;
+import dev.zaffre.memory.MemoryArbiter;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.SpillSpace;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Runs operators on the calling thread, over rows of the objects that {@link JavaValues} describes. */
@@ -30,8 +34,19 @@ public final class OperatorHarness implements AutoCloseable {
 
     public OperatorHarness(int batchSize, long memoryLimit, Path spillDirectory) {
         pool = new MemoryPool("worker.memory_limit", memoryLimit);
-        fragment = new FragmentContext(
-                "query", batchSize, pool.createContext(), new CpuAccount(), Thread::startVirtualThread, spillDirectory);
+        fragment = createFragment(pool, batchSize, new CpuAccount(), Thread::startVirtualThread, spillDirectory);
+    }
+
+    /** Returns the context of a query that is alone in {@code pool}. */
+    public static FragmentContext createFragment(
+            MemoryPool pool, int batchSize, CpuAccount cpuAccount, Executor ioExecutor, Path spillDirectory) {
+        return new FragmentContext(
+                "query",
+                batchSize,
+                new MemoryArbiter(pool).openQuery(Workload.SYSTEM, 1),
+                cpuAccount,
+                ioExecutor,
+                new SpillSpace(spillDirectory, "execution.spill_limit", Long.MAX_VALUE).createAccount(""));
     }
 
     public FragmentContext getFragment() {

@@ -12,9 +12,9 @@ import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.memory.SpillSpace;
 import dev.zaffre.plan.ColumnBounds;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -66,10 +66,10 @@ public final class StagedTable implements AutoCloseable {
     private int rowCount;
     private int maxBatchSize;
 
-    public StagedTable(List<Type> types, MemoryContext memory, Path directory) {
+    public StagedTable(List<Type> types, MemoryContext memory, SpillSpace.Account spillAccount) {
         this.memory = memory;
         encoder = new BatchEncoder(memory);
-        types.forEach(type -> columns.add(new StagedColumn(type, new StagingFile(memory, directory))));
+        types.forEach(type -> columns.add(new StagedColumn(type, new StagingFile(memory, spillAccount))));
     }
 
     public int getRowCount() {
@@ -139,7 +139,7 @@ public final class StagedTable implements AutoCloseable {
     }
 
     /** Moves the buffered rows to disk. It blocks. */
-    public void flush() throws IOException {
+    public void flush() {
         for (StagedColumn column : columns) {
             column.file.flush();
         }

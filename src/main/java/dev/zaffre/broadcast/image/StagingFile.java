@@ -1,11 +1,12 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.common.FileChannels;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.SpillSpace;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,16 +17,17 @@ import org.jspecify.annotations.Nullable;
 /** Append-only bytes that stay in memory until the first {@link #flush}, and then move to a temporary file. */
 final class StagingFile implements AutoCloseable {
     private final MemoryContext memory;
-    private final Path directory;
+    private final SpillSpace.Account spillAccount;
+    private long reservedSize;
     private Buffer buffer = Buffer.EMPTY;
     private long bufferedSize;
     private long flushedSize;
     private @Nullable Path path;
     private @Nullable Arena mappingArena;
 
-    StagingFile(MemoryContext memory, Path directory) {
+    StagingFile(MemoryContext memory, SpillSpace.Account spillAccount) {
         this.memory = memory;
-        this.directory = directory;
+        this.spillAccount = spillAccount;
     }
 
     long getSize() {
@@ -42,15 +44,19 @@ final class StagingFile implements AutoCloseable {
         bufferedSize += writer.applyAsInt(buffer.slice(bufferedSize, maxSize));
     }
 
-    void flush() throws IOException {
-        if (path == null) {
-            path = Files.createTempFile(directory, "staging-", "");
-        }
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
-            ByteBuffer bytes = buffer.slice(0, bufferedSize).asByteBuffer();
-            while (bytes.hasRemaining()) {
-                channel.write(bytes);
+    void flush() {
+        spillAccount.reserveBytes(bufferedSize);
+        reservedSize += bufferedSize;
+        try {
+            spillAccount.checkDiskSpace(bufferedSize);
+            if (path == null) {
+                path = Files.createTempFile(spillAccount.getDirectory(), "staging-", "");
             }
+            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
+                FileChannels.writeFully(channel, buffer.slice(0, bufferedSize).asByteBuffer());
+            }
+        } catch (IOException e) {
+            throw spillAccount.createWriteFailure(e);
         }
         flushedSize += bufferedSize;
         bufferedSize = 0;
@@ -75,6 +81,8 @@ final class StagingFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        spillAccount.releaseBytes(reservedSize);
+        reservedSize = 0;
         if (mappingArena != null) {
             mappingArena.close();
             mappingArena = null;

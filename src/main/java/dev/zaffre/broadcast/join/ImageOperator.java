@@ -57,6 +57,11 @@ final class ImageOperator implements Operator {
     }
 
     @Override
+    public boolean hasUnboundedRowCost() {
+        return Objects.requireNonNull(delegate).hasUnboundedRowCost();
+    }
+
+    @Override
     public void close() {
         if (delegate != null) {
             delegate.close();

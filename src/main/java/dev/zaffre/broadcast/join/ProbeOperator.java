@@ -1,11 +1,14 @@
 package dev.zaffre.broadcast.join;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.expression.ExpressionCost;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +20,7 @@ abstract class ProbeOperator implements Operator {
     protected final MatchFinder finder;
 
     private final List<Integer> probeOutputs;
+    private final boolean hasUnboundedRowCost;
     private final List<ScratchVector> probeScratchVectors = new ArrayList<>();
     private @Nullable Batch input;
     private boolean inputStarted;
@@ -26,6 +30,10 @@ abstract class ProbeOperator implements Operator {
     ProbeOperator(BroadcastJoin node, MatchFinder finder, OperatorContext context) {
         this.finder = finder;
         probeOutputs = node.probeOutputs();
+        Expression residual = node.residual();
+        hasUnboundedRowCost = (residual != null && ExpressionCost.isUnbounded(List.of(residual)))
+                || node.buildOutputs().stream()
+                        .anyMatch(index -> node.imageTypes().get(index).getLayout() == Layout.STRING);
         List<Type> probeTypes = node.input().getOutputTypes();
         for (int columnIndex : probeOutputs) {
             probeScratchVectors.add(new ScratchVector(probeTypes.get(columnIndex), context.getMemory()));
@@ -80,6 +88,11 @@ abstract class ProbeOperator implements Operator {
     @Override
     public final @Nullable CompletableFuture<?> getBlocker() {
         return blocker == null || blocker.isDone() ? null : blocker;
+    }
+
+    @Override
+    public final boolean hasUnboundedRowCost() {
+        return hasUnboundedRowCost;
     }
 
     /** Returns a mutable list of the probe outputs: {@code rows} of them, or the input columns themselves if absent. */

@@ -25,7 +25,7 @@ final class JoinSide {
         List<Type> types =
                 columnIndexes.stream().map(node.input().getOutputTypes()::get).toList();
         table = new StagedTable(
-                types, context.getMemory(), context.getFragment().spillDirectory());
+                types, context.getMemory(), context.getFragment().spillAccount());
         gatheredColumns = ScratchVector.createAll(types, context.getMemory());
         rows = new int[context.getBatchSize()];
     }

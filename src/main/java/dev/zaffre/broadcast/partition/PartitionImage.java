@@ -12,6 +12,7 @@ import dev.zaffre.broadcast.join.ImageHandle;
 import dev.zaffre.broadcast.join.JoinDefinition;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.SpillSpace;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +26,8 @@ final class PartitionImage implements ImageHandle {
     private final OperatorContext context;
     private final List<SectionFile> files = new ArrayList<>();
     private final CompletableFuture<Image> image = new CompletableFuture<>();
+
+    private long spilledBytes;
 
     PartitionImage(OperatorContext context) {
         this.context = context;
@@ -59,13 +62,18 @@ final class PartitionImage implements ImageHandle {
     @Override
     public void close() {
         files.forEach(SectionFile::close);
+        context.getFragment().spillAccount().releaseBytes(spilledBytes);
+        spilledBytes = 0;
     }
 
     private Buffer writeSection(SectionWriter writer) throws IOException {
         if (context.getMemory().canGrow(writer.getMaxSize())) {
             return writer.writeToMemory(context.getMemory());
         }
-        files.add(SectionFile.write(context.getFragment().spillDirectory(), writer.getMaxSize(), writer::write));
+        SpillSpace.Account spillAccount = context.getFragment().spillAccount();
+        spillAccount.reserveBytes(writer.getMaxSize());
+        spilledBytes += writer.getMaxSize();
+        files.add(SectionFile.write(spillAccount.getDirectory(), writer.getMaxSize(), writer::write));
         return files.getLast().getBuffer();
     }
 }

@@ -24,7 +24,6 @@ import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
-import dev.zaffre.execution.WorkClass;
 import dev.zaffre.plan.PlanNode;
 import java.time.Duration;
 import java.util.BitSet;
@@ -100,7 +99,8 @@ final class Attempt {
                 id,
                 root,
                 new RootBindings(request.owner().resultSink()),
-                WorkClass.SHORT,
+                request.spec().workload(),
+                request.spec().getWorkClass(),
                 request.spec().timed());
     }
 

@@ -38,6 +38,9 @@ abstract class AggregateOperator implements Operator {
     /** Disposes of the table after the last input batch. */
     abstract void finishTable();
 
+    /** Does one unit of the work of removing a table that exceeds its memory, and returns whether there was any. */
+    abstract boolean releaseTable();
+
     @Override
     public final boolean needsInput() {
         return !inputFinished && input == null;
@@ -78,7 +81,15 @@ abstract class AggregateOperator implements Operator {
 
     @Override
     public final boolean releaseMemory() {
-        return output != null && output.releaseMemory();
+        return output == null ? releaseTable() : output.releaseMemory();
+    }
+
+    @Override
+    public final void releaseBuffers() {
+        columns.forEach(ScratchVector::release);
+        if (output != null) {
+            output.releaseBuffers();
+        }
     }
 
     @Override

@@ -70,11 +70,21 @@ final class FinalAggregateOperator extends AggregateOperator {
         return reader != null && writer == null && input == null ? reader.getBlocker() : file.getBlocker();
     }
 
+    @Override
+    boolean releaseTable() {
+        if (writer != null) {
+            writer = writer.advance() ? null : writer;
+        } else if (table != null && table.isFull(0)) {
+            spillTable(table);
+        }
+        return writer != null;
+    }
+
     private void addToTable(Batch batch) {
         if (table == null) {
             table = new GroupTable(format, seed, context);
         }
-        if (table.isFull(batch)) {
+        if (table.isFull(batch.rowCount())) {
             spillTable(table);
         } else if (table.tryAdd(batch)) {
             input = null;
@@ -111,14 +121,13 @@ final class FinalAggregateOperator extends AggregateOperator {
     }
 
     private void finishPass() {
-        if (table == null) {
-            return;
-        }
         if (spilledPartitions.isEmpty()) {
             emitTable();
             return;
         }
-        spillTable(table);
+        if (table != null) {
+            spillTable(table);
+        }
         spilledPartitions.forEach(run -> pendingPartitions.push(new Partition(run, seed + 1)));
         spilledPartitions = List.of();
     }

@@ -31,6 +31,7 @@ final class GroupTable implements AutoCloseable {
     private final int batchSize;
     private final MemoryContext memory;
     private final GroupRows rows;
+    private final MemoryContext stringMemory;
     private final RowPages stringPages;
     private final HashIndex hashIndex;
     private final DirectIndex directIndex;
@@ -53,7 +54,8 @@ final class GroupTable implements AutoCloseable {
         scratch = GroupScratch.getForThread(batchSize);
         memory = context.getMemory().createChild();
         rows = new GroupRows(format.getRowSize(), memory);
-        stringPages = new RowPages(memory);
+        stringMemory = memory.createChild();
+        stringPages = new RowPages(stringMemory);
         hashIndex = new HashIndex(rows, memory);
         keyIndexes = IntStream.range(0, format.getKeyTypes().size()).toArray();
         directIndex = new DirectIndex(keyIndexes.length, memory, this::flushTotals);
@@ -73,13 +75,12 @@ final class GroupTable implements AutoCloseable {
         return keyIndexes.length > 0 && hashIndex.getGrowthByteCount(batch.rowCount()) > 0;
     }
 
-    /** Returns whether the groups must leave memory before {@code batch} is added. A single group never has to. */
-    boolean isFull(Batch batch) {
+    /** Returns whether the groups must leave memory before {@code rowCount} rows are added. A single group never has to. */
+    boolean isFull(int rowCount) {
         if (getGroupCount() <= 1 || hashIndex.isGrowing()) {
             return false;
         }
-        return getGroupCount() >= HashIndex.MAX_GROUP_COUNT
-                || !memory.canGrow(hashIndex.getGrowthByteCount(batch.rowCount()));
+        return getGroupCount() >= HashIndex.MAX_GROUP_COUNT || !memory.canGrow(hashIndex.getGrowthByteCount(rowCount));
     }
 
     /** Adds a batch, or does a part of growing the index and returns false; then call it again with the same batch. */
@@ -128,6 +129,7 @@ final class GroupTable implements AutoCloseable {
     private RowCursor createCursor(GroupIterator iterator, boolean isRandomOrder) {
         scratch = GroupScratch.getForThread(batchSize);
         flushTotals();
+        long meanGroupSize = format.getRowSize() + stringMemory.getUsedBytes() / Math.max(1, getGroupCount());
         return new RowCursor() {
             @Override
             public boolean hasRemaining() {
@@ -137,7 +139,8 @@ final class GroupTable implements AutoCloseable {
             @Override
             public Batch read(List<ScratchVector> columns, int maxRowCount) {
                 scratch = GroupScratch.getForThread(batchSize);
-                int count = iterator.next(scratch.groups, maxRowCount);
+                int count = iterator.next(
+                        scratch.groups, Math.clamp(MAX_BYTE_COUNT / Math.max(1, meanGroupSize), 1, maxRowCount));
                 if (isRandomOrder && needsPrefetch()) {
                     prefetchGroups(scratch.groups, count);
                 }

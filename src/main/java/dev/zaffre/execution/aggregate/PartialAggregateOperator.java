@@ -38,13 +38,22 @@ final class PartialAggregateOperator extends AggregateOperator {
         emitTable();
     }
 
+    @Override
+    boolean releaseTable() {
+        if (table == null || !table.isFull(0)) {
+            return false;
+        }
+        emitTable();
+        return true;
+    }
+
     private void addToTable(Batch batch) {
         if (table == null) {
             table = new GroupTable(format, SEED, context);
             policy.startTable();
         }
         if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount(), format.selectKeys(batch)))
-                || table.isFull(batch)) {
+                || table.isFull(batch.rowCount())) {
             emitTable();
         } else if (table.tryAdd(batch)) {
             policy.addRows(batch.rowCount());

@@ -18,19 +18,28 @@ public final class ExpandOperatorFactory implements OperatorFactory {
 
     @Override
     public Operator createOperator(OperatorContext context) {
-        return new ExpandOperator(node.projectionLists().stream()
-                .map(expressions -> new Projection(expressions, context))
-                .toList());
+        return new ExpandOperator(
+                node.projectionLists().stream()
+                        .map(expressions -> new Projection(expressions, context))
+                        .toList(),
+                node.projectionLists().stream().anyMatch(ExpressionCost::isUnbounded));
     }
 
     private static final class ExpandOperator implements Operator {
         private final List<Projection> projections;
+        private final boolean hasUnboundedRowCost;
         private @Nullable Batch input;
         private int nextProjectionIndex;
         private boolean inputFinished;
 
-        ExpandOperator(List<Projection> projections) {
+        ExpandOperator(List<Projection> projections, boolean hasUnboundedRowCost) {
             this.projections = projections;
+            this.hasUnboundedRowCost = hasUnboundedRowCost;
+        }
+
+        @Override
+        public boolean hasUnboundedRowCost() {
+            return hasUnboundedRowCost;
         }
 
         @Override

@@ -8,6 +8,7 @@ import dev.zaffre.execution.StreamingOperator;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlanNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link PlanNode.Project}. Columns that pass through are copied only if the filter removes rows. */
@@ -27,6 +28,7 @@ public final class ProjectOperatorFactory implements OperatorFactory {
         private final @Nullable Predicate filter;
         private final RowSubset selectedRows;
         private final Projection projection;
+        private final boolean hasUnboundedRowCost;
 
         ProjectOperator(PlanNode.Project node, OperatorContext context) {
             MemoryContext memory = context.getMemory();
@@ -34,6 +36,13 @@ public final class ProjectOperatorFactory implements OperatorFactory {
             filter = condition == null ? null : new Predicate(condition, memory);
             selectedRows = new RowSubset(node.projections(), memory);
             projection = new Projection(node.projections(), context);
+            hasUnboundedRowCost = ExpressionCost.isUnbounded(node.projections())
+                    || (condition != null && ExpressionCost.isUnbounded(List.of(condition)));
+        }
+
+        @Override
+        public boolean hasUnboundedRowCost() {
+            return hasUnboundedRowCost;
         }
 
         @Override

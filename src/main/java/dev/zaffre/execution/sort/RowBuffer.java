@@ -1,6 +1,7 @@
 package dev.zaffre.execution.sort;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
@@ -88,6 +89,26 @@ final class RowBuffer implements AutoCloseable {
             appendBlock(batch.slice(firstRow, count), inlineBatch.slice(firstRow, count), inlineOffsets);
             firstRow += count;
         }
+    }
+
+    /** Returns how many of {@code maxCount} rows of {@code entries}, from {@code firstIndex} on, reach {@code maxByteCount} as vectors. */
+    int countRowsWithin(SortEntries entries, int firstIndex, int maxCount, long maxByteCount) {
+        long vectorRowSize = (long) Long.BYTES * columns.size();
+        long maxStringBytes = maxRowSize - fixedSize;
+        long safeCount = maxByteCount / Math.max(1, vectorRowSize + maxStringBytes);
+        if (safeCount >= maxCount || maxRowSize <= 2 * totalRowSize / rowCount) {
+            return Math.clamp(safeCount, 1, maxCount);
+        }
+        int count = 0;
+        for (long byteCount = 0; count < maxCount && byteCount < maxByteCount; count++) {
+            byteCount += vectorRowSize;
+            for (RowColumn column : columns) {
+                byteCount += column.getLayout() == Layout.STRING
+                        ? column.getStringLength(entries.getRow(firstIndex + count))
+                        : 0;
+            }
+        }
+        return count;
     }
 
     /** Copies {@code count} rows, those of {@code entries} from {@code firstIndex} on, to {@code scratch}. */

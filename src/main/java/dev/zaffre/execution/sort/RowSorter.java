@@ -74,7 +74,8 @@ final class RowSorter implements RowCursor {
 
     @Override
     public Batch read(List<ScratchVector> columns, int maxRowCount) {
-        int count = Math.min(maxRowCount, outputCount - nextOutputIndex);
+        int count = rows.countRowsWithin(
+                entries, nextOutputIndex, Math.min(maxRowCount, outputCount - nextOutputIndex), MAX_BYTE_COUNT);
         nextOutputIndex += count;
         return rows.gather(entries, nextOutputIndex - count, count, columns);
     }

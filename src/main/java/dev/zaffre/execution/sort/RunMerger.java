@@ -8,6 +8,7 @@ import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.execution.spill.SpillFile;
 import dev.zaffre.execution.spill.SpillReader;
 import dev.zaffre.execution.spill.SpillRun;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.SortKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,14 +26,18 @@ final class RunMerger implements SourceOperator {
     private final List<Type> types;
     private final List<SortKey> order;
     private final OperatorContext context;
+    private MemoryContext outputMemory;
     /** A copy of the last batch, which must stay valid while {@link #releaseMemory} continues the merge. */
-    private final BatchBuilder output;
+    private BatchBuilder output;
+
+    /** Reads the only run that is left. */
+    private @Nullable SpillReader lastReader;
 
     private @Nullable SortedMerge merge;
     /** Receives the rows of {@link #merge}, unless that is the last merge. */
     private @Nullable SpillRun target;
 
-    private int mergedRunCount;
+    private long mergedByteCount;
     /** The most rows that {@link #merge} has yet to produce, and the most that remain to be emitted. */
     private long unmergedRowCount;
 
@@ -50,12 +55,16 @@ final class RunMerger implements SourceOperator {
         this.types = types;
         this.order = order;
         this.context = context;
-        output = new BatchBuilder(types, context.getMemory());
+        outputMemory = context.getMemory().createChild();
+        output = new BatchBuilder(types, outputMemory);
         unemittedRowCount = limit;
     }
 
     @Override
     public @Nullable Batch getOutput() {
+        if (lastReader != null) {
+            return lastReader.getOutput();
+        }
         if (merge == null) {
             if (file.flush()) {
                 startMerge();
@@ -78,28 +87,55 @@ final class RunMerger implements SourceOperator {
 
     @Override
     public boolean isFinished() {
+        if (lastReader != null) {
+            return lastReader.isFinished();
+        }
         return merge != null && target == null && (unmergedRowCount == 0 || merge.isFinished());
     }
 
     @Override
     public @Nullable CompletableFuture<?> getBlocker() {
+        if (lastReader != null) {
+            return lastReader.getBlocker();
+        }
         CompletableFuture<?> writeBlocker = file.getBlocker();
         return writeBlocker != null || merge == null ? writeBlocker : merge.getBlocker();
     }
 
-    /** Merges the remaining rows of many runs into one run, which takes little memory to read. */
+    /** Merges the remaining rows into one run, whose reader can free all its memory. */
     @Override
     public boolean releaseMemory() {
-        if (merge == null || mergedRunCount <= MIN_FAN_IN || isFinished()) {
+        if (lastReader != null
+                || isFinished()
+                || (merge != null && target == null && !file.hasRoomFor(mergedByteCount))) {
             return false;
         }
-        writeMergedRows(merge, target != null ? target : addTarget());
+        if (merge != null) {
+            writeMergedRows(merge, target != null ? target : addTarget());
+        } else if (file.flush()) {
+            startMerge();
+        }
         return true;
     }
 
+    @Override
+    public void releaseBuffers() {
+        outputMemory.close();
+        outputMemory = context.getMemory().createChild();
+        output = new BatchBuilder(types, outputMemory);
+    }
+
     private void startMerge() {
+        if (runs.size() == 1) {
+            lastReader = file.createReader(runs.remove());
+            return;
+        }
         int fanIn = chooseFanIn();
-        mergedRunCount = runs.size() <= fanIn ? runs.size() : Math.min(fanIn, runs.size() - fanIn + 1);
+        int mergedRunCount = runs.size() <= fanIn ? runs.size() : Math.min(fanIn, runs.size() - fanIn + 1);
+        mergedByteCount = runs.stream()
+                .limit(mergedRunCount)
+                .mapToLong(SpillRun::getByteCount)
+                .sum();
         List<SpillReader> readers = new ArrayList<>();
         while (readers.size() < mergedRunCount) {
             readers.add(file.createReader(runs.remove()));

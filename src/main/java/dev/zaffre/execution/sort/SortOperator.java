@@ -70,8 +70,8 @@ final class SortOperator implements Operator {
         int rowCount = buffer.getRowCount();
         if (rowCount - limit >= Math.max(limit, MIN_PRUNED_ROW_COUNT)) {
             startDrain(Destination.PRUNED_BUFFER);
-        } else if (rowCount >= MAX_BUFFERED_ROW_COUNT || !buffer.getMemory().canGrow(0)) {
-            startDrain(rowCount / 2 >= limit ? Destination.PRUNED_BUFFER : Destination.RUN);
+        } else {
+            drainIfFull();
         }
     }
 
@@ -111,7 +111,23 @@ final class SortOperator implements Operator {
 
     @Override
     public boolean releaseMemory() {
-        return output != null && output.releaseMemory();
+        if (output != null) {
+            return output.releaseMemory();
+        }
+        if (drain != null) {
+            continueDrain(drain);
+            return true;
+        }
+        drainIfFull();
+        return drain != null;
+    }
+
+    @Override
+    public void releaseBuffers() {
+        columns.forEach(ScratchVector::release);
+        if (output != null) {
+            output.releaseBuffers();
+        }
     }
 
     @Override
@@ -124,6 +140,13 @@ final class SortOperator implements Operator {
         if (batch.rowCount() > 0) {
             buffer.append(batch, columns);
             buffer.getMemory().addExternalBytes((long) RowSorter.BYTES_PER_ROW * batch.rowCount());
+        }
+    }
+
+    private void drainIfFull() {
+        int rowCount = buffer.getRowCount();
+        if (rowCount >= MAX_BUFFERED_ROW_COUNT || !buffer.getMemory().canGrow(0)) {
+            startDrain(rowCount / 2 >= limit ? Destination.PRUNED_BUFFER : Destination.RUN);
         }
     }
 

@@ -46,8 +46,10 @@ public final class SortedMerge implements SourceOperator {
                 .map(source -> new MergeInput(source, types, this.order, memory))
                 .toArray(MergeInput[]::new);
         columns = ScratchVector.createAll(types, memory);
-        inputIndexes = new int[context.getBatchSize()];
-        rows = new int[context.getBatchSize()];
+        int maxRowCount =
+                Math.clamp(Batch.MAX_BYTE_COUNT / (2L * Long.BYTES * types.size()), 1, context.getBatchSize());
+        inputIndexes = new int[maxRowCount];
+        rows = new int[maxRowCount];
         columnAddresses = new long[inputs.length];
         finished = inputs.length == 0;
     }

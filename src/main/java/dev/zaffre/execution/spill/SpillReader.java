@@ -6,7 +6,6 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,54 +14,75 @@ import org.jspecify.annotations.Nullable;
 public final class SpillReader implements SourceOperator {
     static final int READ_AHEAD_FRAME_COUNT = 2;
 
-    private final SpillFile file;
-    private final Iterator<SpillRun.Frame> unreadFrames;
-    private final MemoryContext memory;
-    private final BatchDecoder decoder;
-    private final TransferQueue reads = new TransferQueue();
+    private final SpillChannel channel;
+    private final List<SpillRun.Frame> frames;
+    private final List<Type> types;
+    private final MemoryContext parentMemory;
+    private int emittedFrameCount;
+    /** Absent before the first {@link #getOutput} and after {@link #releaseBuffers}. */
+    private @Nullable ReadBuffers buffers;
+
     private Buffer emittedFrame = Buffer.EMPTY;
 
-    SpillReader(SpillFile file, SpillRun run, List<Type> types, MemoryContext parentMemory) {
-        this.file = file;
-        unreadFrames = run.getFrames().iterator();
-        memory = parentMemory.createChild();
-        decoder = new BatchDecoder(types, memory);
-        startReads();
+    private record ReadBuffers(MemoryContext memory, BatchDecoder decoder, TransferQueue reads) {}
+
+    SpillReader(SpillChannel channel, SpillRun run, List<Type> types, MemoryContext parentMemory) {
+        this.channel = channel;
+        this.types = types;
+        this.parentMemory = parentMemory;
+        frames = run.getFrames();
     }
 
     @Override
     public @Nullable Batch getOutput() {
-        Buffer frame = reads.poll();
+        if (buffers == null) {
+            MemoryContext memory = parentMemory.createChild();
+            buffers = new ReadBuffers(memory, new BatchDecoder(types, memory), new TransferQueue());
+            startReads(buffers);
+        }
+        Buffer frame = buffers.reads().poll();
         if (frame == null) {
             return null;
         }
-        memory.free(emittedFrame);
+        buffers.memory().free(emittedFrame);
         emittedFrame = frame;
-        startReads();
-        return decoder.decode(frame);
+        emittedFrameCount++;
+        startReads(buffers);
+        return buffers.decoder().decode(frame);
     }
 
     @Override
     public boolean isFinished() {
-        return reads.getSize() == 0;
+        return emittedFrameCount == frames.size();
     }
 
     @Override
     public @Nullable CompletableFuture<?> getBlocker() {
-        return reads.getBlocker();
+        return buffers == null ? null : buffers.reads().getBlocker();
     }
 
-    /** Frees the reader's memory, once its reads have ended. */
+    /** Frees the reader's memory, once its reads have ended. The frames that it has read ahead will be read again. */
+    @Override
+    public void releaseBuffers() {
+        if (buffers != null) {
+            MemoryContext memory = buffers.memory();
+            var _ = buffers.reads().whenAllAreDone().whenComplete((_, _) -> memory.close());
+            buffers = null;
+            emittedFrame = Buffer.EMPTY;
+        }
+    }
+
     @Override
     public void close() {
-        var _ = reads.whenAllAreDone().whenComplete((_, _) -> memory.close());
+        releaseBuffers();
     }
 
-    private void startReads() {
-        while (reads.getSize() < READ_AHEAD_FRAME_COUNT && unreadFrames.hasNext()) {
-            SpillRun.Frame frame = unreadFrames.next();
-            Buffer buffer = memory.allocate(frame.byteCount());
-            reads.add(buffer, file.startRead(frame.position(), buffer));
+    private void startReads(ReadBuffers target) {
+        TransferQueue reads = target.reads();
+        while (reads.getSize() < Math.min(READ_AHEAD_FRAME_COUNT, frames.size() - emittedFrameCount)) {
+            SpillRun.Frame frame = frames.get(emittedFrameCount + reads.getSize());
+            Buffer buffer = target.memory().allocate(frame.byteCount());
+            reads.add(buffer, channel.startRead(frame.position(), buffer));
         }
     }
 }

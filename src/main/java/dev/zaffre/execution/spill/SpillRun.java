@@ -20,6 +20,10 @@ public final class SpillRun {
         return readerByteCount;
     }
 
+    public long getByteCount() {
+        return frames.stream().mapToLong(Frame::byteCount).sum();
+    }
+
     List<Frame> getFrames() {
         return frames;
     }

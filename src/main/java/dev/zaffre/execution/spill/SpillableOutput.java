@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Emits the rows of a cursor. When asked to release memory, it moves the remaining rows to disk and emits them from there. */
 public final class SpillableOutput implements SourceOperator {
-    /** Spilling less than this frees no more than reading it back takes. */
-    private static final long MIN_RELEASED_BYTES = 1 << 20;
+    /** Less memory than this is not worth a file. */
+    private static final long MIN_RELEASED_BYTES = 64 << 10;
 
     private final RowCursor cursor;
     private final Runnable freeRows;
-    private final boolean isWorthSpilling;
+    private final long residentBytes;
     private final List<ScratchVector> columns;
     private final int batchSize;
     private final SpillFile file;
@@ -37,7 +37,7 @@ public final class SpillableOutput implements SourceOperator {
             SpillFile file) {
         this.cursor = cursor;
         this.freeRows = freeRows;
-        this.isWorthSpilling = residentBytes >= MIN_RELEASED_BYTES;
+        this.residentBytes = residentBytes;
         this.columns = columns;
         this.batchSize = batchSize;
         this.file = file;
@@ -74,14 +74,25 @@ public final class SpillableOutput implements SourceOperator {
 
     @Override
     public boolean releaseMemory() {
-        if (reader != null || !isWorthSpilling || isFinished()) {
+        if (reader != null || residentBytes < MIN_RELEASED_BYTES || isFinished()) {
             return false;
         }
         if (run == null) {
+            if (!file.hasRoomFor(residentBytes)) {
+                return false;
+            }
             run = new SpillRun();
         }
         continueSpill(run);
         return reader == null;
+    }
+
+    @Override
+    public void releaseBuffers() {
+        columns.forEach(ScratchVector::release);
+        if (reader != null) {
+            reader.releaseBuffers();
+        }
     }
 
     @Override

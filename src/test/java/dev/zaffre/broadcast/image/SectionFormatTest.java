@@ -13,6 +13,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.memory.SpillSpace;
 import dev.zaffre.testing.Fuzzer;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.RandomRows;
@@ -214,7 +215,10 @@ class SectionFormatTest {
         List<byte[]> sections = new ArrayList<>();
         for (int batchSize : new int[] {4096, 77}) {
             try (MemoryContext buildMemory = memory.createChild();
-                    StagedTable table = new StagedTable(List.of(type), buildMemory, directory)) {
+                    StagedTable table = new StagedTable(
+                            List.of(type),
+                            buildMemory,
+                            new SpillSpace(directory, "execution.spill_limit", Long.MAX_VALUE).createAccount(""))) {
                 for (int row = 0; row < rows.size(); row += batchSize) {
                     table.append(batch.slice(row, Math.min(batchSize, rows.size() - row)));
                     if (row % 1001 == 77) {

@@ -66,7 +66,7 @@ final class SpillFileTest {
         for (int row = 0; row < 30; row += 10) {
             writeRows(row, row + 10, run);
         }
-        FileChannel channel = file.openChannel();
+        FileChannel channel = file.getChannel().openChannel();
         ByteBuffer content = ByteBuffer.allocate((int) channel.size());
         channel.read(content, 0);
 
@@ -82,14 +82,14 @@ final class SpillFileTest {
     void truncatedFileIsDataCorrupt() throws IOException {
         SpillRun run = new SpillRun();
         writeRows(0, 100, run);
-        file.openChannel().truncate(file.openChannel().size() / 2);
+        file.getChannel().openChannel().truncate(file.getChannel().openChannel().size() / 2);
 
-        assertThatThrownBy(() -> readRows(run)).hasMessageContaining("the file ends before the frame");
+        assertThatThrownBy(() -> readRows(run)).hasMessageContaining("the file ends at offset");
     }
 
     @Test
     void failedWriteNamesTheDirectoryAndTheCause() throws IOException {
-        file.openChannel().close();
+        file.getChannel().openChannel().close();
 
         assertThatThrownBy(() -> writeRows(0, 100, new SpillRun()))
                 .isInstanceOf(ZaffreException.class)
@@ -100,7 +100,7 @@ final class SpillFileTest {
     @Timeout(30)
     void closeDeletesTheFile() throws IOException {
         writeRows(0, 100, new SpillRun());
-        FileChannel channel = file.openChannel();
+        FileChannel channel = file.getChannel().openChannel();
 
         file.close();
 
@@ -130,7 +130,7 @@ final class SpillFileTest {
             while (!reader.isFinished()) {
                 SpillHarness.await(reader.getBlocker());
                 Batch batch = reader.getOutput();
-                for (int row = 0; row < batch.rowCount(); row++) {
+                for (int row = 0; batch != null && row < batch.rowCount(); row++) {
                     rows.add(JavaValues.getRow(batch, row));
                 }
             }

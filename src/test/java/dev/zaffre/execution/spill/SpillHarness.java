@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 /** Runs operators while memory is short, or behind a consumer that stalls. */
 public final class SpillHarness {
     public static final long MEMORY_LIMIT = 64 << 20;
-    public static final long OCCUPIED_BYTES = 56 << 20;
+    public static final long OCCUPIED_BYTES = 50 << 20;
     public static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
 
     /** The rows of a task, and the query's memory before and after its operators released what they could. */

@@ -1,0 +1,110 @@
+package dev.zaffre.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tree of queues. The children of a node that have elements share its time by weight (stride scheduling), and a child
+ * accumulates no credit while it is empty. Not thread-safe.
+ */
+final class FairQueue<T> {
+    /** How many times less the least of the children with {@link Priority} keys is charged than its siblings. */
+    private static final int FIRST_PRIORITY_WEIGHT = 8;
+
+    /** The key of a child whose weight follows from its order among its siblings, and not from {@code level} itself. */
+    record Priority(int level) {}
+
+    private final @Nullable FairQueue<T> parent;
+    private final Object key;
+    private final Comparator<T> order;
+    /** A node has either children or elements. */
+    private final Map<Object, FairQueue<T>> children = new LinkedHashMap<>();
+
+    private final PriorityQueue<T> elements;
+    private double weight = 1;
+    private double virtualNanos;
+    /** The virtual time of the child that was served last. */
+    private double childVirtualNanos;
+    /** The elements in this subtree, and those that have been removed from it but not yet charged. */
+    private int queuedCount;
+
+    private int runningCount;
+
+    /** Creates a root, whose leaves serve their elements in {@code order}. */
+    FairQueue(Comparator<T> order) {
+        this(null, "", order);
+    }
+
+    private FairQueue(@Nullable FairQueue<T> parent, Object key, Comparator<T> order) {
+        this.parent = parent;
+        this.key = key;
+        this.order = order;
+        elements = new PriorityQueue<>(1, order);
+    }
+
+    boolean isEmpty() {
+        return queuedCount == 0;
+    }
+
+    /** Returns the child with {@code childKey}, which is created if necessary, and sets its weight. */
+    FairQueue<T> getChild(Object childKey, double childWeight) {
+        FairQueue<T> child = getChild(childKey);
+        child.weight = childWeight;
+        return child;
+    }
+
+    FairQueue<T> getChild(Object childKey) {
+        return children.computeIfAbsent(childKey, _ -> new FairQueue<>(this, childKey, order));
+    }
+
+    /** Adds {@code element} to this leaf. */
+    void add(T element) {
+        elements.add(element);
+        for (FairQueue<T> node = this; node != null; node = node.parent) {
+            if (node.queuedCount++ == 0 && node.parent != null) {
+                node.virtualNanos = Math.max(node.virtualNanos, node.parent.childVirtualNanos);
+            }
+        }
+    }
+
+    /** Removes the next element of a queue that is not empty. Its leaf must get one {@link #chargeTime} for it. */
+    T remove() {
+        queuedCount--;
+        runningCount++;
+        return elements.isEmpty() ? chooseChild().remove() : elements.remove();
+    }
+
+    /** Charges this leaf and its ancestors for an element that has run for {@code nanos}. */
+    void chargeTime(long nanos) {
+        for (FairQueue<T> node = this; node != null; node = node.parent) {
+            node.runningCount--;
+            node.virtualNanos += nanos / node.weight;
+        }
+    }
+
+    /** Also removes unused children, unless one is ahead of others that compete for time. */
+    private FairQueue<T> chooseChild() {
+        FairQueue<T> next = null;
+        int firstLevel = Integer.MAX_VALUE;
+        for (Iterator<FairQueue<T>> iterator = children.values().iterator(); iterator.hasNext(); ) {
+            FairQueue<T> child = iterator.next();
+            if (child.queuedCount > 0) {
+                next = next == null || child.virtualNanos < next.virtualNanos ? child : next;
+                firstLevel = child.key instanceof Priority(int level) ? Math.min(firstLevel, level) : firstLevel;
+            } else if (child.runningCount == 0 && (child.virtualNanos <= childVirtualNanos || queuedCount == 0)) {
+                iterator.remove();
+            }
+        }
+        if (requireNonNull(next).key instanceof Priority(int level)) {
+            next.weight = level == firstLevel ? FIRST_PRIORITY_WEIGHT : 1;
+        }
+        childVirtualNanos = Math.max(childVirtualNanos, next.virtualNanos);
+        return next;
+    }
+}

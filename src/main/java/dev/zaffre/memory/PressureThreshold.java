@@ -1,0 +1,28 @@
+package dev.zaffre.memory;
+
+/** The fractions of a memory limit at which a node reacts, in the order in which a filling pool reaches them. */
+enum PressureThreshold {
+    /** Flow-control windows shrink, and tasks that wait for a consumer release memory. */
+    SHRINK_BUFFERS(0.5, 0.5, 0.5),
+    /** Sorts, aggregations and joins move their state to disk. */
+    SPILL(0.65, 0.7, 0.85),
+    /** New attempts are rejected with BUSY. */
+    REJECT(0.7, 0.8, 0.9),
+    /** A query whose memory has grown is paused. */
+    PAUSE(0.8, 0.85, 0.95),
+    /** An allocation fails. */
+    CEILING(0.9, 0.9, 1);
+
+    /** For a query that holds more than its fair share. */
+    final double aboveShare;
+
+    final double withinShare;
+    /** For an interactive query within its fair share. */
+    final double interactive;
+
+    PressureThreshold(double aboveShare, double withinShare, double interactive) {
+        this.aboveShare = aboveShare;
+        this.withinShare = withinShare;
+        this.interactive = interactive;
+    }
+}

@@ -1,0 +1,142 @@
+package dev.zaffre.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Workload;
+import dev.zaffre.common.ZaffreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class MemoryArbiterTest {
+    private static final long MEGABYTE = 1 << 20;
+    private static final Workload ANALYST = createWorkload("analyst", false, Long.MAX_VALUE);
+    private static final Workload DASHBOARD = createWorkload("analyst", true, Long.MAX_VALUE);
+
+    private final MemoryPool pool = new MemoryPool("worker.memory_limit", 100 * MEGABYTE);
+    private final MemoryArbiter arbiter = new MemoryArbiter(pool);
+
+    @Test
+    void aQueryAboveItsShareSpillsWhileOneWithinItMayGrow() {
+        QueryMemory large = openQuery(ANALYST, 62);
+        QueryMemory small = openQuery(createWorkload("other", false, Long.MAX_VALUE), 0);
+        assertThat(large.getContext().canGrow(2 * MEGABYTE)).isFalse();
+        assertThat(small.getContext().canGrow(2 * MEGABYTE)).isTrue();
+    }
+
+    @Test
+    void aFullPoolRejectsBatchQueriesAndRunsInteractiveOnesOfTheSameUser() {
+        openQuery(ANALYST, 99);
+        assertFailure(() -> arbiter.checkAdmission(ANALYST, 1), ErrorCode.BUSY, "worker.memory_limit");
+
+        arbiter.checkAdmission(DASHBOARD, 2);
+        QueryMemory dashboard = arbiter.openQuery(DASHBOARD, 2);
+        dashboard.getContext().allocate(4 * MEGABYTE);
+        assertThat(dashboard.getBlocker()).isNull();
+        dashboard.close();
+    }
+
+    @Test
+    void aGrownQueryWaitsUntilAnotherEnds() {
+        QueryMemory first = openQuery(ANALYST, 45);
+        CompletableFuture<?> blocker = openQuery(ANALYST, 40).getBlocker();
+        assertThat(first.getBlocker()).isNull();
+        assertThat(blocker).isNotDone();
+        first.close();
+        assertThat(blocker).isDone();
+    }
+
+    @Test
+    void ofQueriesThatWaitForEachOtherTheOldestGoesOnToTheCeiling() {
+        QueryMemory older = openQuery(ANALYST, 40);
+        QueryMemory younger = openQuery(ANALYST, 42);
+        older.getContext().addExternalBytes(2 * MEGABYTE);
+        CompletableFuture<?> youngerBlocker = younger.getBlocker();
+        assertThat(older.getBlocker()).isNotDone();
+
+        arbiter.resumeOldestQuery();
+        assertThat(older.getBlocker()).isNull();
+        assertThat(youngerBlocker).isNotDone();
+        assertFailure(() -> older.getContext().allocate(10 * MEGABYTE), ErrorCode.BUSY, "worker.memory_limit");
+
+        older.close();
+        assertThat(youngerBlocker).isDone();
+        assertFailure(
+                () -> younger.getContext().allocate(60 * MEGABYTE),
+                ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                "worker.memory_limit");
+    }
+
+    @Test
+    void theLimitOfAResourceGroupBoundsOnlyItsUser() {
+        Workload limited = createWorkload("limited", false, 20 * MEGABYTE);
+        QueryMemory query = openQuery(limited, 17);
+        assertThat(query.getContext().canGrow(0)).isFalse();
+        assertFailure(() -> arbiter.checkAdmission(limited, 1), ErrorCode.BUSY, "resource group analysts");
+        assertFailure(
+                () -> query.getContext().allocate(4 * MEGABYTE),
+                ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                "resource group analysts");
+        assertThat(openQuery(ANALYST, 17).getContext().canGrow(0)).isTrue();
+    }
+
+    @Test
+    void queriesWithIdleConsumersKeepNoOneOut() {
+        for (int index = 0; index < 200; index++) {
+            arbiter.checkAdmission(ANALYST, 8);
+            arbiter.openQuery(ANALYST, 8).releaseMinimum();
+        }
+        assertThat(arbiter.getTaskCount()).isEqualTo(1_600);
+    }
+
+    @Property(tries = 20, seed = "1")
+    void allocationsOfAllQueriesStayWithinTheLimit(@ForAll Random random) {
+        List<QueryMemory> queries = new ArrayList<>();
+        for (int step = 0; step < 300; step++) {
+            if (queries.isEmpty() || random.nextInt(5) == 0) {
+                queries.add(arbiter.openQuery(
+                        createWorkload("user" + random.nextInt(3), random.nextBoolean(), Long.MAX_VALUE), 1));
+            }
+            QueryMemory query = queries.get(random.nextInt(queries.size()));
+            try {
+                if (query.getBlocker() == null) {
+                    query.getContext().allocate(random.nextLong(1, 8 * MEGABYTE));
+                    var _ = query.getBlocker();
+                } else {
+                    arbiter.resumeOldestQuery();
+                }
+            } catch (ZaffreException e) {
+                queries.remove(query);
+                query.close();
+            }
+            assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(pool.getLimit());
+        }
+        queries.forEach(QueryMemory::close);
+        assertThat(pool.getUsedBytes()).isZero();
+        pool.trim();
+    }
+
+    private QueryMemory openQuery(Workload workload, long usedMegabytes) {
+        QueryMemory query = arbiter.openQuery(workload, 1);
+        query.getContext().addExternalBytes(usedMegabytes * MEGABYTE);
+        var _ = query.getBlocker();
+        return query;
+    }
+
+    private static Workload createWorkload(String user, boolean interactive, long memoryLimit) {
+        return new Workload(user, "analysts", 1, memoryLimit, 0, interactive, 0);
+    }
+
+    static void assertFailure(Runnable action, ErrorCode expectedCode, String expectedText) {
+        assertThatThrownBy(action::run)
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode))
+                .hasMessageContaining(expectedText);
+    }
+}
