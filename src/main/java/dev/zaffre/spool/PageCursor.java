@@ -69,11 +69,6 @@ public final class PageCursor implements AutoCloseable {
         }
     }
 
-    /** Returns a context in the spool's pool for output buffers, which may outlive the cursor. The caller closes it. */
-    public MemoryContext createOutputMemory() {
-        return result.createOutputMemory();
-    }
-
     @Override
     public void close() {
         memory.close();

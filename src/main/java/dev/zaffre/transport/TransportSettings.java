@@ -29,8 +29,24 @@ public final class TransportSettings {
             "1m");
     public static final Setting<Duration> HTTP_IDLE_TIMEOUT = Setting.ofDuration(
             "http.idle_timeout", "How long an HTTP or Flight connection stays open without a request.", "30m");
-    public static final List<Setting<?>> ALL =
-            List.of(THREADS, SEND_BUFFER, BATCH_DELAY, HTTP_REQUEST_TIMEOUT, HTTP_IDLE_TIMEOUT);
+    public static final Setting<Integer> HTTP_MAX_CONNECTIONS = Setting.ofInteger(
+            "http.max_connections",
+            "HTTP connections of a node, capped at half of its file descriptor limit. A further one closes the least active.",
+            1,
+            Integer.MAX_VALUE,
+            _ -> 20_000);
+    public static final Setting<Long> HTTP_BUFFER_LIMIT = Setting.ofSize(
+            "http.buffer_limit",
+            "Memory for unanswered HTTP requests and unsent responses. Default: an eighth of node.memory.",
+            configuration -> configuration.get(NodeSettings.MEMORY) / 8);
+    public static final List<Setting<?>> ALL = List.of(
+            THREADS,
+            SEND_BUFFER,
+            BATCH_DELAY,
+            HTTP_REQUEST_TIMEOUT,
+            HTTP_IDLE_TIMEOUT,
+            HTTP_MAX_CONNECTIONS,
+            HTTP_BUFFER_LIMIT);
 
     private TransportSettings() {}
 }

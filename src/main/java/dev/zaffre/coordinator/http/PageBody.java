@@ -1,24 +1,27 @@
 package dev.zaffre.coordinator.http;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.spool.Page;
 import dev.zaffre.spool.PageCursor;
 import dev.zaffre.transport.Payloads;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of a page, in pooled off-heap chunks. One thread at a time uses it. */
-final class PageBody implements AutoCloseable {
-    /** Every chunk has this capacity unless one row needs more, so that the pool always has one to reuse. */
-    private static final int CHUNK_CAPACITY = (512 << 10) - Buffer.PADDING;
+final class PageBody {
+    private static final Batch NO_ROWS = new Batch(0, List.of());
 
-    private static final int MIN_CHUNK_SIZE = CHUNK_CAPACITY / 2;
-
-    private final PageCursor cursor;
+    private final Query query;
+    private final Page page;
     private final PageEncoder encoder;
-    private Batch unencodedRows = new Batch(0, List.of());
+    private Batch unencodedRows = NO_ROWS;
+    private @Nullable PageCursor cursor;
+    private long nextRow;
     private boolean isStarted;
 
     /** The chunk that is being filled. */
@@ -26,27 +29,29 @@ final class PageBody implements AutoCloseable {
 
     private long chunkSize;
 
-    PageBody(PageCursor cursor, PageEncoder encoder) {
-        this.cursor = cursor;
+    PageBody(Query query, Page page, PageEncoder encoder) {
+        this.query = query;
+        this.page = page;
+        this.nextRow = page.offset();
         this.encoder = encoder;
     }
 
     /** Returns whether the chunk that {@link #encodeChunk} returned last ends the body. */
     boolean isFinished() {
-        return unencodedRows.rowCount() == 0 && !cursor.hasNextBatch();
+        return nextRow == page.getNextOffset();
     }
 
-    /** Returns the next chunk, which stays valid until the caller releases it. */
-    ByteBuf encodeChunk() {
-        MemoryContext memory = cursor.createOutputMemory();
+    /** Returns the next chunk, which the caller releases. It takes {@code capacity} bytes, unless one row needs more. */
+    ByteBuf encodeChunk(int capacity) {
+        MemoryContext memory = query.createOutputMemory();
         try {
-            chunk = memory.allocate(CHUNK_CAPACITY);
+            chunk = memory.allocate(capacity - (long) Buffer.PADDING);
             chunkSize = 0;
             if (!isStarted) {
                 appendBytes(encoder.encodeHeader(), memory);
                 isStarted = true;
             }
-            while (!isFinished() && chunkSize < MIN_CHUNK_SIZE) {
+            while (!isFinished() && chunkSize < capacity / 2) {
                 appendRows(memory);
             }
             if (isFinished()) {
@@ -59,13 +64,21 @@ final class PageBody implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        cursor.close();
+    /** Frees the decoded rows. A later chunk reads them again. */
+    void closeCursor() {
+        if (cursor != null) {
+            cursor.close();
+            cursor = null;
+            unencodedRows = NO_ROWS;
+        }
     }
 
     /** Appends as many rows as are certain to fit, and at least one. */
     private void appendRows(MemoryContext memory) {
+        if (cursor == null) {
+            cursor = query.openCursor(
+                    new Page(nextRow, page.getNextOffset() - nextRow, page.endOfResults(), page.inMemory()));
+        }
         if (unencodedRows.rowCount() == 0) {
             unencodedRows = cursor.readBatch();
         }
@@ -78,6 +91,7 @@ final class PageBody implements AutoCloseable {
         }
         chunk = memory.grow(chunk, chunkSize + maxSize);
         chunkSize = encoder.encodeBatch(batch, chunk.address() + chunkSize) - chunk.address();
+        nextRow += batch.rowCount();
         unencodedRows = unencodedRows.slice(batch.rowCount(), unencodedRows.rowCount() - batch.rowCount());
     }
 

@@ -1,12 +1,11 @@
 package dev.zaffre.coordinator.http;
 
+import dev.zaffre.coordinator.admission.FairExecutor;
+import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpResponse;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /** Starts each page on threads of its own size class, so that a small page never queues behind a large one. */
 final class PageSender implements AutoCloseable {
@@ -17,31 +16,45 @@ final class PageSender implements AutoCloseable {
     /** Threads also wait for the disk, so even one core has several. */
     private static final int MIN_THREAD_COUNT = 2;
 
-    private final ExecutorService smallPageExecutor;
-    private final ExecutorService largePageExecutor;
+    private final FairQuota windows;
+    private final FairExecutor smallPageExecutor;
+    /** Reads small pages from the disk, which may be slow or failing. */
+    private final FairExecutor diskPageExecutor;
 
-    PageSender(int cpuCount) {
-        smallPageExecutor = createExecutor("small-page-", 2 * Math.max(MIN_THREAD_COUNT, cpuCount / 2));
+    private final FairExecutor largePageExecutor;
+
+    PageSender(int cpuCount, long bufferLimit) {
+        windows = new FairQuota(bufferLimit / 2);
+        smallPageExecutor = createExecutor("small-page-", Math.max(MIN_THREAD_COUNT, cpuCount));
+        diskPageExecutor = createExecutor("disk-page-", 2 * Math.max(MIN_THREAD_COUNT, cpuCount / 2));
         largePageExecutor = createExecutor("large-page-", Math.max(MIN_THREAD_COUNT, cpuCount));
     }
 
+    /** Call it on the channel's event loop. */
     void sendPage(Query query, Page page, PageEncoder encoder, HttpResponse response, Channel channel) {
         long valueCount = page.rowCount() * query.getColumns().size();
-        Executor executor = valueCount <= MAX_SMALL_VALUE_COUNT ? smallPageExecutor : largePageExecutor;
-        if (valueCount <= MAX_INLINE_VALUE_COUNT && page.inMemory()) {
-            executor = channel.eventLoop();
+        FairExecutor executor = page.inMemory() ? smallPageExecutor : diskPageExecutor;
+        if (valueCount > MAX_SMALL_VALUE_COUNT) {
+            executor = largePageExecutor;
         }
-        new PageStream(query, page, encoder, response, channel, executor).scheduleStep();
+        PageStream stream = new PageStream(
+                query, page, encoder, response, channel, executor.bindOwner(query.getResourceOwner(), 1), windows);
+        if (valueCount <= MAX_INLINE_VALUE_COUNT && page.inMemory()) {
+            stream.runStep();
+        } else {
+            stream.scheduleStep();
+        }
     }
 
     @Override
     public void close() {
         smallPageExecutor.close();
+        diskPageExecutor.close();
         largePageExecutor.close();
     }
 
-    private static ExecutorService createExecutor(String namePrefix, int threadCount) {
-        return Executors.newFixedThreadPool(
+    private static FairExecutor createExecutor(String namePrefix, int threadCount) {
+        return new FairExecutor(
                 threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
     }
 }

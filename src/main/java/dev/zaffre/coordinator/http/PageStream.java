@@ -1,6 +1,8 @@
 package dev.zaffre.coordinator.http;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.coordinator.admission.FairQuota;
+import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
 import dev.zaffre.transport.http.HttpResponses;
@@ -15,15 +17,21 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one page as a sequence of steps, which encode chunks and hand them to the socket. Steps never overlap.
  * They run ahead of the socket by a few chunks and then stop until a write completes, so a slow reader holds no thread.
+ * That window needs a reservation. Without one, a stream holds a single small chunk while it waits, and no decoded rows.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the stream.
 final class PageStream {
     private static final long STEP_NANOS = 2_000_000;
     private static final int MAX_UNSENT_CHUNK_COUNT = 4;
+    private static final int CHUNK_CAPACITY = 512 << 10;
+    private static final int SMALL_CHUNK_CAPACITY = 128 << 10;
+    /** The unsent chunks, and a cursor's block and decoded rows. */
+    private static final long WINDOW_BYTES = (MAX_UNSENT_CHUNK_COUNT + 2L) * CHUNK_CAPACITY;
 
     private final Query query;
     private final PageBody body;
@@ -31,6 +39,8 @@ final class PageStream {
     private final Channel channel;
     private final Executor executor;
     private final Runnable failureListener = this::abortConnection;
+    private final FairQuota windows;
+    private volatile @Nullable Reservation window;
     private boolean isResponseStarted;
     /** Whether the socket has taken the last chunk. Confined to the channel's event loop. */
     private boolean isResponseSent;
@@ -42,9 +52,17 @@ final class PageStream {
     private boolean isPaused;
 
     /** {@code response} has the status line; the stream adds the headers of the page. */
-    PageStream(Query query, Page page, PageEncoder encoder, HttpResponse response, Channel channel, Executor executor) {
+    PageStream(
+            Query query,
+            Page page,
+            PageEncoder encoder,
+            HttpResponse response,
+            Channel channel,
+            Executor executor,
+            FairQuota windows) {
+        this.windows = windows;
         this.query = query;
-        this.body = new PageBody(query.openCursor(page), encoder);
+        this.body = new PageBody(query, page, encoder);
         this.response = response;
         this.channel = channel;
         this.executor = executor;
@@ -58,11 +76,12 @@ final class PageStream {
         executor.execute(this::runStep);
     }
 
-    private void runStep() {
+    /** On an event loop, a step sends one chunk. */
+    void runStep() {
         long endNanos = System.nanoTime() + STEP_NANOS;
         try {
             while (sendChunk()) {
-                if (System.nanoTime() - endNanos > 0) {
+                if (System.nanoTime() - endNanos > 0 || channel.eventLoop().inEventLoop()) {
                     scheduleStep();
                     return;
                 }
@@ -79,7 +98,7 @@ final class PageStream {
             releaseResources();
             return false;
         }
-        ByteBuf chunk = body.encodeChunk();
+        ByteBuf chunk = body.encodeChunk(window == null ? SMALL_CHUNK_CAPACITY : CHUNK_CAPACITY);
         query.recordActivity();
         if (!isResponseStarted) {
             startResponse(chunk);
@@ -87,6 +106,9 @@ final class PageStream {
         if (body.isFinished()) {
             sendLastChunk(chunk);
             return false;
+        }
+        if (window == null) {
+            requestWindow();
         }
         channel.writeAndFlush(new DefaultHttpContent(chunk)).addListener(_ -> {
             if (removeUnsentChunk()) {
@@ -96,9 +118,27 @@ final class PageStream {
         return addUnsentChunk();
     }
 
+    private void requestWindow() {
+        Reservation reservation = windows.openReservation(query.getResourceOwner(), /* isInteractive= */ false);
+        if (reservation.tryResize(WINDOW_BYTES)) {
+            window = reservation;
+        } else {
+            reservation.close();
+            body.closeCursor();
+            channel.eventLoop().execute(this::limitSocketBuffer);
+        }
+    }
+
+    /** The kernel otherwise buffers megabytes for a client that does not read. */
+    private void limitSocketBuffer() {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_SNDBUF, SMALL_CHUNK_CAPACITY);
+        }
+    }
+
     /** Returns whether the stream goes on. It is called after the write is queued, so that a resumed step follows it. */
     private synchronized boolean addUnsentChunk() {
-        isPaused = ++unsentChunkCount >= MAX_UNSENT_CHUNK_COUNT;
+        isPaused = ++unsentChunkCount >= (window == null ? 1 : MAX_UNSENT_CHUNK_COUNT);
         return !isPaused;
     }
 
@@ -124,12 +164,12 @@ final class PageStream {
     }
 
     private void sendLastChunk(ByteBuf chunk) {
+        body.closeCursor();
         ChannelPromise promise = channel.newPromise().addListener(_ -> {
             isResponseSent = true;
-            query.removeFailureListener(failureListener);
+            releaseResources();
         });
         channel.writeAndFlush(new DefaultLastHttpContent(chunk), promise);
-        body.close();
     }
 
     private void reportFailure(Throwable failure) {
@@ -140,18 +180,19 @@ final class PageStream {
         }
     }
 
-    /** Resets the connection, so that no client takes the partial body for a whole one. */
     private void abortConnection() {
         channel.eventLoop().execute(() -> {
-            if (!isResponseSent && channel.isOpen()) {
-                channel.config().setOption(ChannelOption.SO_LINGER, 0);
-                channel.close();
+            if (!isResponseSent) {
+                HttpResponses.resetConnection(channel);
             }
         });
     }
 
     private void releaseResources() {
-        body.close();
+        body.closeCursor();
+        if (window != null) {
+            window.close();
+        }
         query.removeFailureListener(failureListener);
     }
 }

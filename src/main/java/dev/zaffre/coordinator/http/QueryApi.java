@@ -8,12 +8,14 @@ import dev.zaffre.common.Json;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.FairExecutor;
 import dev.zaffre.coordinator.http.ApiRequests.Fetch;
 import dev.zaffre.coordinator.http.ApiRequests.Submission;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.coordinator.query.QueryState;
 import dev.zaffre.spool.Page;
+import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.http.HttpHandler;
 import dev.zaffre.transport.http.HttpResponses;
 import dev.zaffre.transport.http.HttpResponses.ErrorDetail;
@@ -45,6 +47,8 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
     private static final Pattern PATH = Pattern.compile("/v1/queries(?:/(?<id>[^/]+)(?<rows>/rows)?)?");
     private static final String DESCRIPTION_PATH = "/v1/openapi.yaml";
     private static final byte[] DESCRIPTION = readDescription();
+    /** Parsing a larger body would delay the other connections of its event loop. */
+    private static final int MAX_INLINE_BODY_SIZE = 64 << 10;
 
     record ColumnBody(String name, String type) {}
 
@@ -61,12 +65,15 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
     private final QueryRegistry registry;
     private final IdempotentSubmissions submissions;
     private final PageSender sender;
+    private final FairExecutor bodyParser =
+            new FairExecutor(1, Thread.ofPlatform().name("body-parser").daemon().factory());
 
     public QueryApi(Authenticator authenticator, QueryRegistry registry, Configuration configuration) {
         this.authenticator = authenticator;
         this.registry = registry;
         this.submissions = new IdempotentSubmissions(registry);
-        this.sender = new PageSender(configuration.get(NodeSettings.CPU_COUNT));
+        this.sender = new PageSender(
+                configuration.get(NodeSettings.CPU_COUNT), configuration.get(TransportSettings.HTTP_BUFFER_LIMIT));
     }
 
     @Override
@@ -85,7 +92,7 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
         String queryId = path.group("id");
         HttpMethod method = request.method();
         if (queryId == null && method.equals(HttpMethod.POST)) {
-            submitQuery(user, ApiRequests.parseSubmission(request, uri), request.protocolVersion(), channel);
+            handleSubmission(user, request, uri, channel);
         } else if (queryId == null) {
             channel.writeAndFlush(createMethodError(method, "GET, POST"));
         } else if (path.group("rows") == null) {
@@ -99,6 +106,7 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
 
     @Override
     public void close() {
+        bodyParser.close();
         sender.close();
     }
 
@@ -115,6 +123,25 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
         } else {
             channel.writeAndFlush(createMethodError(method, "GET, DELETE"));
         }
+    }
+
+    private void handleSubmission(User user, FullHttpRequest request, QueryStringDecoder uri, Channel channel) {
+        Runnable submission =
+                () -> submitQuery(user, ApiRequests.parseSubmission(request, uri), request.protocolVersion(), channel);
+        int bodySize = request.content().readableBytes();
+        if (bodySize <= MAX_INLINE_BODY_SIZE) {
+            submission.run();
+            return;
+        }
+        request.retain();
+        CompletableFuture.runAsync(
+                        submission, bodyParser.bindOwner(registry.createOwner(user, channel.hashCode(), ""), bodySize))
+                .whenComplete((_, failure) -> {
+                    request.release();
+                    if (failure != null) {
+                        channel.writeAndFlush(HttpResponses.createError(failure));
+                    }
+                });
     }
 
     private void submitQuery(User user, Submission submission, HttpVersion version, Channel channel) {

@@ -4,6 +4,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -17,7 +18,17 @@ final class HttpRequestQueue extends ChannelDuplexHandler {
     private static final int MAX_QUEUED_REQUESTS = 16;
 
     private final Queue<FullHttpRequest> requests = new ArrayDeque<>();
+    private final ConnectionLimiter.Usage usage;
     private boolean isResponsePending;
+    private int dispatchedBodySize;
+
+    HttpRequestQueue(ConnectionLimiter.Usage usage) {
+        this.usage = usage;
+    }
+
+    boolean owesResponse() {
+        return isResponsePending || !requests.isEmpty();
+    }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object request) {
@@ -27,8 +38,11 @@ final class HttpRequestQueue extends ChannelDuplexHandler {
 
     @Override
     public void write(ChannelHandlerContext context, Object part, ChannelPromise promise) {
-        context.write(part, promise);
+        int size = part instanceof HttpContent content ? content.content().readableBytes() : 0;
+        usage.addBytes(size);
+        context.write(part, promise.unvoid().addListener(_ -> usage.addBytes(-size)));
         if (part instanceof LastHttpContent) {
+            usage.addBytes(-dispatchedBodySize);
             isResponsePending = false;
             if (!requests.isEmpty()) {
                 context.executor().execute(() -> dispatchRequest(context));
@@ -53,6 +67,7 @@ final class HttpRequestQueue extends ChannelDuplexHandler {
     private void dispatchRequest(ChannelHandlerContext context) {
         if (!isResponsePending && !requests.isEmpty() && context.channel().isWritable()) {
             isResponsePending = true;
+            dispatchedBodySize = requests.element().content().readableBytes();
             context.fireChannelRead(requests.remove());
         }
         context.channel().config().setAutoRead(requests.size() < MAX_QUEUED_REQUESTS);

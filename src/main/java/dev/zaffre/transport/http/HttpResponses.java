@@ -4,6 +4,8 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -13,7 +15,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** Builds complete HTTP responses. */
+/** Builds complete HTTP responses, and aborts partial ones. */
 public final class HttpResponses {
     /** The {@code error} property of the client API. */
     public record ErrorDetail(ErrorCode code, String message, boolean retryable) {}
@@ -56,6 +58,14 @@ public final class HttpResponses {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
         return response;
+    }
+
+    /** Closes {@code channel} with a reset, so that no client takes a partial body for a whole one. Call it on the event loop. */
+    public static void resetConnection(Channel channel) {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            var _ = channel.close();
+        }
     }
 
     public static FullHttpResponse createNotFound(String path) {

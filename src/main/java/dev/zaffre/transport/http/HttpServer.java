@@ -1,5 +1,6 @@
 package dev.zaffre.transport.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
@@ -13,19 +14,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's HTTP/1.1 server, with event loops of its own. It serves {@code GET /metrics} and {@code GET /health/*}. */
+/** A node's HTTP/1.1 server, with event loops of its own. It serves GET and HEAD of {@code /metrics} and {@code /health/*}. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class HttpServer implements AutoCloseable {
     public static final int MAX_REQUEST_BYTE_COUNT = 4 << 20;
@@ -51,6 +49,7 @@ public final class HttpServer implements AutoCloseable {
     private final @Nullable SslContext sslContext;
     private final Duration requestTimeout;
     private final Duration idleTimeout;
+    private final ConnectionLimiter limiter;
     private final Listener listener;
     private final String url;
 
@@ -74,6 +73,12 @@ public final class HttpServer implements AutoCloseable {
                 TlsIdentity.load(options).map(TlsIdentity::createServerContext).orElse(null);
         requestTimeout = options.configuration().get(TransportSettings.HTTP_REQUEST_TIMEOUT);
         idleTimeout = options.configuration().get(TransportSettings.HTTP_IDLE_TIMEOUT);
+        long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        limiter = new ConnectionLimiter(
+                Math.clamp(descriptorLimit / 2, 1, options.configuration().get(TransportSettings.HTTP_MAX_CONNECTIONS)),
+                options.configuration().get(TransportSettings.HTTP_BUFFER_LIMIT),
+                metrics);
         InetSocketAddress bindAddress = new InetSocketAddress(options.bindHost(), options.httpPort());
         listener = new Listener("http", bindAddress, threadCount, this::initializeChannel);
         url = (sslContext == null ? "http://" : "https://") + options.advertisedHost() + ":" + listener.getPort();
@@ -97,13 +102,21 @@ public final class HttpServer implements AutoCloseable {
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTE_COUNT)
                 .setMaxHeaderSize(MAX_HEADER_BYTE_COUNT);
+        ConnectionLimiter.Usage usage = limiter.addConnection(channel);
+        HttpRequestQueue queue = new HttpRequestQueue(usage);
         channel.pipeline()
-                .addLast(new HttpServerCodec(limits), new HttpServerKeepAliveHandler(), new RequestAggregator())
-                .addLast(new HttpTimeouts(requestTimeout, idleTimeout), new HttpRequestQueue(), new Router());
+                .addLast(
+                        new HttpServerCodec(limits),
+                        new HttpServerKeepAliveHandler(),
+                        new RequestAggregator(limiter, usage, queue))
+                .addLast(new HttpTimeouts(requestTimeout, idleTimeout), queue, new Router());
     }
 
     private void routeRequest(FullHttpRequest request, Channel channel) {
-        String path = request.method().equals(HttpMethod.GET) ? new QueryStringDecoder(request.uri()).rawPath() : "";
+        // The codec omits the body of a response to HEAD.
+        boolean isRead =
+                request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+        String path = isRead ? new QueryStringDecoder(request.uri()).rawPath() : "";
         switch (path) {
             case "/metrics" ->
                 channel.writeAndFlush(HttpResponses.createResponse(
@@ -132,6 +145,10 @@ public final class HttpServer implements AutoCloseable {
     private final class Router extends SimpleChannelInboundHandler<FullHttpRequest> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            if (request.decoderResult().cause() instanceof RequestAggregator.BodyRefusal refusal) {
+                context.writeAndFlush(refusal.createResponse());
+                return;
+            }
             String message = findProtocolError(request, context.pipeline());
             if (message != null) {
                 context.writeAndFlush(
@@ -154,30 +171,6 @@ public final class HttpServer implements AutoCloseable {
             LOGGER.debug(
                     "Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
             context.close();
-        }
-    }
-
-    /** Refuses an oversized request with the JSON error body, and discards its content. */
-    private static final class RequestAggregator extends HttpObjectAggregator {
-        RequestAggregator() {
-            super(MAX_REQUEST_BYTE_COUNT);
-        }
-
-        @Override
-        protected @Nullable Object newContinueResponse(HttpMessage request, int maxLength, ChannelPipeline pipeline) {
-            boolean isOversized = HttpUtil.getContentLength(request, 0L) > maxLength;
-            return isOversized ? null : super.newContinueResponse(request, maxLength, pipeline);
-        }
-
-        @Override
-        protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage request) {
-            FullHttpResponse response = HttpResponses.createError(
-                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-                    ErrorCode.INVALID_REQUEST,
-                    "The request body exceeds the limit of " + MAX_REQUEST_BYTE_COUNT + " bytes");
-            // A client that waits for 100 Continue never sends the body that the decoder now expects.
-            HttpUtil.setKeepAlive(response, !HttpUtil.is100ContinueExpected(request));
-            context.writeAndFlush(response);
         }
     }
 }

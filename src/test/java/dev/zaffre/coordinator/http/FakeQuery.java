@@ -27,6 +27,8 @@ final class FakeQuery implements PreparedQuery {
     final AtomicInteger progressRequestCount = new AtomicInteger();
 
     volatile boolean areWorkersFull;
+    /** The planning thread waits for it. */
+    volatile CompletableFuture<Void> planningEnd = CompletableFuture.completedFuture(null);
 
     private final CompletableFuture<ResultWriter> writer = new CompletableFuture<>();
     private final QueryPlan plan;
@@ -62,6 +64,7 @@ final class FakeQuery implements PreparedQuery {
 
     @Override
     public QueryPlan getPlan() {
+        planningEnd.join();
         return plan;
     }
 

@@ -3,9 +3,11 @@ package dev.zaffre.transport.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.TestNodes;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -26,7 +28,11 @@ class HttpServerTest {
     private final Metrics metrics = new Metrics();
     private final AtomicBoolean isReady = new AtomicBoolean(true);
     private final HttpServer server = new HttpServer(
-            TestNodes.createOptions("node", Map.of()), metrics, isReady::get, 1, HttpServerTest::handleRequest);
+            TestNodes.createOptions("node", Map.of("http.max_connections", "8", "http.buffer_limit", "1MB")),
+            metrics,
+            isReady::get,
+            1,
+            HttpServerTest::handleRequest);
 
     @AfterEach
     void closeServer() {
@@ -80,6 +86,66 @@ class HttpServerTest {
     }
 
     @Test
+    void theRefusalOfABodyFollowsTheResponseToAnEarlierRequest() throws IOException {
+        assertThat(exchange("GET /delayed HTTP/1.1\r\n\r\n"
+                        + "POST / HTTP/1.1\r\nContent-Length: 999999999\r\nExpect: 100-continue\r\n\r\n"))
+                .startsWith("HTTP/1.1 200")
+                .containsSubsequence("/delayed", "413");
+    }
+
+    @Test
+    void noInterimResponsePrecedesTheResponseToAnEarlierRequest() throws IOException {
+        assertThat(exchange("GET /first HTTP/1.1\r\n\r\n"
+                        + "POST /second HTTP/1.1\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\nx" + LAST_REQUEST))
+                .startsWith("HTTP/1.1 200")
+                .containsSubsequence("/first", "/second");
+    }
+
+    @Test
+    void answersHeadOfHealthWithoutABody() throws IOException {
+        isReady.set(false);
+        assertThat(exchange("HEAD /health/live HTTP/1.1\r\n\r\n" + LAST_REQUEST.replace("GET", "HEAD")))
+                .containsSubsequence("200 OK", "503 Service Unavailable")
+                .doesNotContain("{");
+    }
+
+    @Test
+    void idleConnectionsAreClosedForNewOnes() throws IOException {
+        try (Closer sockets = Closer.create()) {
+            for (int index = 0; index < 20; index++) {
+                sockets.register(openConnection(""));
+            }
+            assertThat(exchange(LAST_REQUEST)).contains("200 OK");
+            assertThat(new String(metrics.formatText(), UTF_8)).contains("zaffre_http_evictions_total 13");
+        }
+    }
+
+    @Test
+    void incompleteBodiesMakeLargeRequestsBusyAndNotSmallOnes() throws IOException {
+        String header = "POST /large HTTP/1.1\r\nContent-Length: 400000\r\n\r\n";
+        try (Socket _ = openConnection(header + "x".repeat(300_000));
+                Socket _ = openConnection(header + "x".repeat(300_000))) {
+            waitForBufferedBytes(600_000);
+            assertThat(exchange(header + "x".repeat(400_000) + LAST_REQUEST))
+                    .containsSubsequence("503", "http.buffer_limit", "200 OK");
+        }
+        waitForBufferedBytes(0);
+        assertThat(exchange(header + "x".repeat(400_000) + LAST_REQUEST)).contains("/large");
+    }
+
+    @Test
+    void aStalledConnectionIsClosedAtTheBufferLimit() throws IOException {
+        String partialRequest = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nfffff\r\n" + "x".repeat(400_000);
+        try (Socket _ = openConnection(partialRequest);
+                Socket _ = openConnection(partialRequest)) {
+            waitForBufferedBytes(800_000);
+            try (Socket _ = openConnection(partialRequest + "x")) {
+                waitForBufferedBytes(800_001);
+            }
+        }
+    }
+
+    @Test
     void refusesAMalformedRequest() throws IOException {
         assertThat(exchange("not http\r\n\r\n")).containsSubsequence("400", "INVALID_REQUEST");
     }
@@ -100,12 +166,22 @@ class HttpServerTest {
         channel.eventLoop().schedule(respond, 5, TimeUnit.MILLISECONDS);
     }
 
+    private void waitForBufferedBytes(long byteCount) {
+        String line = "zaffre_http_buffered_bytes " + byteCount;
+        Polling.waitUntil(line, () -> new String(metrics.formatText(), UTF_8).contains(line));
+    }
+
+    private Socket openConnection(String requests) throws IOException {
+        URI url = URI.create(server.getUrl());
+        Socket socket = new Socket(url.getHost(), url.getPort());
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(requests.getBytes(UTF_8));
+        return socket;
+    }
+
     /** Returns everything that the server sends until it closes the connection. */
     private String exchange(String requests) throws IOException {
-        URI url = URI.create(server.getUrl());
-        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
-            socket.setSoTimeout(30_000);
-            socket.getOutputStream().write(requests.getBytes(UTF_8));
+        try (Socket socket = openConnection(requests)) {
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
     }
