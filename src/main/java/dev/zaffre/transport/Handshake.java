@@ -1,5 +1,6 @@
 package dev.zaffre.transport;
 
+import dev.zaffre.transport.codec.RecordCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -22,11 +23,12 @@ import org.jspecify.annotations.Nullable;
  * secret use the empty one.
  */
 final class Handshake {
-    static final int PROTOCOL_VERSION = 3;
+    
     private static final String ALGORITHM = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    record Hello(int protocolVersion, Peer peer, String nonce) {}
+    /** Both sides authenticate all of it, so it and {@link Peer} change only with the protocol version. */
+record Hello(int protocolVersion, Peer peer, String nonce) {}
 
     record Proof(String hmac) {
         Proof {
@@ -44,7 +46,7 @@ final class Handshake {
         this.isInitiator = isInitiator;
         byte[] nonce = new byte[16];
         RANDOM.nextBytes(nonce);
-        this.ownHello = new Hello(PROTOCOL_VERSION, self, HexFormat.of().formatHex(nonce));
+        this.ownHello = new Hello(RecordCodec.PROTOCOL_VERSION, self, HexFormat.of().formatHex(nonce));
     }
 
     static long createIncarnation() {
@@ -63,9 +65,9 @@ final class Handshake {
         }
         if (peerHello == null) {
             peerHello = envelope.readBody(Hello.class);
-            if (peerHello.protocolVersion() != PROTOCOL_VERSION) {
+            if (peerHello.protocolVersion() != RecordCodec.PROTOCOL_VERSION) {
                 throw new IOException(
-                        "Peer has protocol version " + peerHello.protocolVersion() + ", expected " + PROTOCOL_VERSION);
+                        "Peer has protocol version " + peerHello.protocolVersion() + ", expected " + RecordCodec.PROTOCOL_VERSION);
             }
             if (isInitiator) {
                 sendRecord(channel, new Proof(computeHmac(true, ownHello, peerHello)));

@@ -125,7 +125,7 @@ class HandshakeTest {
                 Envelope.Kind.HANDSHAKE,
                 0,
                 "",
-                new Handshake.Hello(Handshake.PROTOCOL_VERSION, new Peer("peer", 1), "0".repeat(32)));
+                new Handshake.Hello(RecordCodec.PROTOCOL_VERSION, new Peer("peer", 1), "0".repeat(32)));
         byte[] proof = Envelope.encode(Envelope.Kind.HANDSHAKE, 0, "", new Handshake.Proof("0".repeat(64)));
 
         fuzzer.assertSurvives(hello, changedHello -> assertNotAuthenticated(changedHello, proof));

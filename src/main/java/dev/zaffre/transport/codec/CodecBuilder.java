@@ -1,5 +1,7 @@
 package dev.zaffre.transport.codec;
 
+import java.util.function.Function;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -64,21 +66,19 @@ final class CodecBuilder {
     /** A record or sealed type is entered before its parts are built, because they may contain it. */
     private final Map<JavaType, ValueCodec> codecsByType = new HashMap<>();
 
-    private final StringBuilder schema = new StringBuilder();
+    private final Map<String, List<String>> membersByType = new TreeMap<>();
 
-    /** Returns a hash of every declaration that the built codecs depend on. */
-    int computeFingerprint() {
-        return schema.toString().hashCode();
-    }
+/** Returns the components, constants or subtypes, in order, of each declaration that the built codecs depend on. */
+Map<String, List<String>> getMembersByType() { return membersByType; }
 
     ValueCodec buildCodec(JavaType type) throws ReflectiveOperationException {
-        schema.append(type.toCanonical()).append(';');
+        
         Class<?> rawClass = type.getRawClass();
         ValueCodec known = codecsByType.getOrDefault(type, SCALAR_CODECS.get(rawClass));
         if (known != null) {
             return known;
         } else if (rawClass.isEnum()) {
-            return buildEnumCodec(rawClass.getEnumConstants());
+            return buildEnumCodec(type);
         } else if (rawClass.isRecord()) {
             return buildRecordCodec(type);
         } else if (rawClass.isSealed() && rawClass.isInterface()) {
@@ -95,10 +95,8 @@ final class CodecBuilder {
                 input -> Json.BINARY.readValue(input.readBytes(), type));
     }
 
-    @SuppressWarnings("EnumOrdinal") // The fingerprint covers the order.
-    private ValueCodec buildEnumCodec(Object[] constants) {
-        Stream.of(constants)
-                .forEach(constant -> schema.append(((Enum<?>) constant).name()).append(','));
+    @SuppressWarnings("EnumOrdinal") // Constants are only appended.
+    private ValueCodec buildEnumCodec(JavaType type) { Object[] constants = type.getRawClass().getEnumConstants(); recordMembers(type, constants, constant -> ((Enum<?>) constant).name());
         return new ValueCodec(
                 (output, value) -> output.writeLong(((Enum<?>) value).ordinal()),
                 input -> constants[input.readIndex(constants.length)]);
@@ -106,39 +104,20 @@ final class CodecBuilder {
 
     private ValueCodec buildRecordCodec(JavaType type) throws ReflectiveOperationException {
         RecordComponent[] components = type.getRawClass().getRecordComponents();
-        Constructor<?> constructor = type.getRawClass()
-                .getDeclaredConstructor(
-                        Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-        constructor.setAccessible(true);
-        Field[] fields = new Field[components.length];
-        ValueCodec[] codecs = new ValueCodec[components.length];
-        ValueCodec codec = new ValueCodec(
-                (output, value) -> {
-                    for (int index = 0; index < fields.length; index++) {
-                        codecs[index].writeNullable(output, fields[index].get(value));
-                    }
-                },
-                input -> {
-                    @Nullable Object[] values = new Object[fields.length];
-                    for (int index = 0; index < values.length; index++) {
-                        values[index] = codecs[index].readNullable(input);
-                    }
-                    return constructor.newInstance(values);
-                });
-        codecsByType.put(type, codec);
-        for (int index = 0; index < components.length; index++) {
-            fields[index] = type.getRawClass().getDeclaredField(components[index].getName());
-            fields[index].setAccessible(true);
-            schema.append(fields[index].getName()).append(':');
-            codecs[index] = buildCodec(
-                    Json.BINARY.getTypeFactory().resolveMemberType(fields[index].getGenericType(), type.getBindings()));
-        }
-        return codec;
-    }
+        recordMembers(type, components, component -> component.getGenericType().getTypeName() + " " + component.getName());
+RecordLayout layout = new RecordLayout(type.getRawClass());
+ValueCodec codec = new ValueCodec(layout::writeRecord, layout::readRecord);
+codecsByType.put(type, codec);
+for (RecordComponent component : components) {
+ layout.addComponent(component, buildCodec(Json.BINARY.getTypeFactory().resolveMemberType(component.getGenericType(), type.getBindings())));
+}
+return codec; }
+
+private <T> void recordMembers(JavaType type, T[] members, Function<T, String> formatter) { membersByType.put(type.toCanonical(), Stream.of(members).map(formatter).toList()); }
 
     private ValueCodec buildSealedCodec(JavaType type) throws ReflectiveOperationException {
         Class<?>[] subtypes = requireNonNull(type.getRawClass().getPermittedSubclasses());
-        ValueCodec[] codecs = new ValueCodec[subtypes.length];
+        recordMembers(type, subtypes, Class::getName); ValueCodec[] codecs = new ValueCodec[subtypes.length];
         ValueCodec codec = new ValueCodec(
                 (output, value) -> {
                     int index = 0;

@@ -11,18 +11,23 @@ import java.util.zip.CRC32C;
 
 /**
  * Encodes message headers by position, without names. It covers records, sealed interfaces, enums, lists, sets, maps,
- * strings, byte arrays and numbers; any other value is embedded as Smile. A fingerprint of the declarations comes first,
- * so a node of another version refuses a header instead of misreading it. Not for stored data. Thread-safe.
+ * strings, byte arrays and numbers; any other value is embedded as Smile. Not for data that cannot be recomputed. Thread-safe.
+ *
+ * <p>A later release may append record components, enum constants and subtypes. A component that the writer lacks is read
+ * as its default value: 0, false, an empty collection or null. One that the reader lacks is skipped if it has that value or
+ * is {@link Ignorable}; otherwise the reader refuses the header, as it does an unknown constant or subtype, because
+ * dropping a part of a plan would give a wrong answer.
  */
 public final class RecordCodec {
-    private record RootCodec(ValueCodec codec, int fingerprint) {}
+/** Nodes with different values refuse each other. Only a change that is not compatible increments it. */
+public static final int PROTOCOL_VERSION = 4;
 
-    private static final ClassValue<RootCodec> CODECS = new ClassValue<>() {
+
+    private static final ClassValue<ValueCodec> CODECS = new ClassValue<>() {
         @Override
-        protected RootCodec computeValue(Class<?> type) {
+        protected ValueCodec computeValue(Class<?> type) {
             try {
-                CodecBuilder builder = new CodecBuilder();
-                return new RootCodec(builder.buildCodec(Json.BINARY.constructType(type)), builder.computeFingerprint());
+                return new CodecBuilder().buildCodec(Json.BINARY.constructType(type));
             } catch (ReflectiveOperationException e) {
                 throw new IllegalArgumentException("Cannot derive a codec for " + type.getName(), e);
             }
@@ -64,23 +69,18 @@ public final class RecordCodec {
 
     public static void writeValue(WireOutput output, Object value) {
         Class<?> type = value.getClass();
-        RootCodec root = CODECS.get(type);
-        output.writeLong(root.fingerprint());
+        
         try {
-            root.codec().writer().write(output, value);
+            CODECS.get(type).writer().write(output, value);
         } catch (IOException | ReflectiveOperationException e) {
             throw new IllegalArgumentException("Cannot encode a " + type.getName(), e);
         }
     }
 
     public static <T> T readValue(WireInput input, Class<T> type) throws IOException {
-        RootCodec root = CODECS.get(type);
-        if (input.readLong() != root.fingerprint()) {
-            throw new IOException("The peer has another definition of " + type.getName()
-                    + "; check that all nodes run the same version");
-        }
+        
         try {
-            return type.cast(root.codec().reader().read(input));
+            return type.cast(CODECS.get(type).reader().read(input));
         } catch (ReflectiveOperationException | IllegalArgumentException e) {
             throw new IOException("Cannot decode a " + type.getName() + ": " + requireNonNullElse(e.getCause(), e), e);
         } catch (StackOverflowError _) {
