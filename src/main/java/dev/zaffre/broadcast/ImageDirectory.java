@@ -7,7 +7,6 @@ import dev.zaffre.broadcast.cache.SectionProtocol;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.Metrics;
-import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.ImageSpec.QueryImage;
@@ -35,8 +34,8 @@ public final class ImageDirectory {
 
     private final BuildCluster cluster;
     private final Duration leaseTimeout;
-    private final ImageUsage usage = new ImageUsage();
-    private final VersionPreparer preparer;
+
+    private final ImagePreparer preparer;
 
     /** By image id, in order of last use. */
     @GuardedBy("this")
@@ -52,8 +51,8 @@ public final class ImageDirectory {
         cluster = new BuildCluster(transport, runner, liveWorkers);
         leaseTimeout = configuration.get(BroadcastSettings.LEASE_TIMEOUT);
         BroadcastMetrics.register(metrics);
-        preparer = new VersionPreparer(cluster, usage, this::getSharedImage);
-        preparer.registerHandlers();
+        preparer = new ImagePreparer(cluster, this::getSharedImage);
+
         new RouteServer(
                         () -> liveWorkers.get().stream()
                                 .map(LiveWorker::address)
@@ -101,14 +100,12 @@ public final class ImageDirectory {
     }
 
     /**
-     * Builds and distributes, in the background, the images of the unpublished version {@code table} that the queries of this
-     * coordinator or of {@code otherCoordinators} will need. {@code runner} must be able to scan that version. The result
-     * also completes normally if an image cannot be built.
+     * Builds and distributes the images that this coordinator's queries will need of the unpublished {@code versions}. {@code
+     * runner} must be able to scan them. The result also completes normally if an image cannot be built.
      */
-    public CompletableFuture<Void> prepareVersion(
-            TableSchema table, PlanRunner runner, List<NodeAddress> otherCoordinators) {
+    public CompletableFuture<Void> prepareVersions(List<TableSchema> versions, PlanRunner runner) {
         return CompletableFuture.runAsync(
-                () -> preparer.prepareVersion(table, runner, otherCoordinators), Thread::startVirtualThread);
+                () -> versions.forEach(table -> preparer.prepareVersion(table, runner)), Thread::startVirtualThread);
     }
 
     /** Returns true if an image has shown that no two rows have equal non-NULL {@code columnNames}. */
@@ -131,7 +128,7 @@ public final class ImageDirectory {
                 List<String> keyNames = table.keys().stream()
                         .map(key -> table.columns().get(key).name())
                         .toList();
-                usage.recordUse(table, keyNames);
+                preparer.recordUse(table, keyNames);
                 yield getSharedImage(SectionId.createImageId(table.tableName(), table.tableVersion(), keyNames))
                         .resolve(new SharedImage.Request(table, cluster.runner(), false));
             }

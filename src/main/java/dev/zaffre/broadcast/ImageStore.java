@@ -106,7 +106,7 @@ public final class ImageStore implements AutoCloseable {
                 SAVE_INTERVAL,
                 () -> throttle.runWork(() -> !archiveExecutor.isShutdown(), sections::saveSections));
         transport.registerHandler(
-                VersionPreparer.PREFETCH_IMAGE,
+                ImagePreparer.PREFETCH_IMAGE,
                 (_, descriptor, _) -> prefetchImage(descriptor).thenApply(_ -> Response.of(Empty.INSTANCE)));
     }
 

@@ -43,7 +43,7 @@ final class SharedImage {
     /** A smaller table is built faster by one plan than by two consecutive ones. */
     private static final long MIN_PARALLEL_BUILD_ROW_COUNT = 1_000_000;
 
-    record Location(SectionId id, LiveWorker holder) {}
+    private record Location(SectionId id, LiveWorker holder) {}
 
     /** A running search for, and build of, some sections. It belongs to no query, so that none can cancel it. */
     private record Resolution(Request request, Set<String> sectionNames, CompletableFuture<Void> future) {}
@@ -93,10 +93,6 @@ final class SharedImage {
                                 : resolution.future().exceptionally(_ -> null))
                         .toList())
                 .thenCompose(_ -> resolve(request));
-    }
-
-    synchronized List<Location> listLocations() {
-        return List.copyOf(locationsByName.values());
     }
 
     /**
@@ -268,7 +264,7 @@ final class SharedImage {
     }
 
     /** Adopts an index if none has a location, and keeps only the sections that belong to the adopted one. */
-    synchronized void addLocations(List<Location> locations) {
+    private synchronized void addLocations(List<Location> locations) {
         for (Location location : locations) {
             if (location.id().isIndex() && locationsByName.putIfAbsent(SectionId.INDEX_NAME, location) == null) {
                 index = location.id().index();

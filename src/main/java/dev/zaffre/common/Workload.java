@@ -20,4 +20,11 @@ public record Workload(
         long interactiveCpuNanos) {
     /** Work that belongs to no user. */
     public static final Workload SYSTEM = new Workload("", "default", 1, Long.MAX_VALUE, 0, true, 150_000_000);
+
+    /** The group of work that no query waits for. */
+    public static final String BACKGROUND_GROUP = "(background)";
+
+    public boolean isBackground() {
+        return group.equals(BACKGROUND_GROUP);
+    }
 }

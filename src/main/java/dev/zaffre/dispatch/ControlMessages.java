@@ -147,7 +147,7 @@ public final class ControlMessages {
         }
 
         public WorkClass getWorkClass() {
-            if (layout.fragments().getFirst().feedsTableImage()) {
+            if (layout.fragments().getFirst().feedsTableImage() && !workload.isBackground()) {
                 return WorkClass.SHARED_BUILD;
             }
             return workload.interactive() ? WorkClass.INTERACTIVE : WorkClass.BATCH;

@@ -1,10 +1,10 @@
 package dev.zaffre.transport;
 
-import dev.zaffre.transport.codec.RecordCodec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.Json;
+import dev.zaffre.transport.codec.RecordCodec;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * secret use the empty one.
  */
 final class Handshake {
-    
+
     private static final String ALGORITHM = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** Both sides authenticate all of it, so it and {@link Peer} change only with the protocol version. */
-record Hello(int protocolVersion, Peer peer, String nonce) {}
+    record Hello(int protocolVersion, Peer peer, String nonce) {}
 
     record Proof(String hmac) {
         Proof {
@@ -46,7 +46,8 @@ record Hello(int protocolVersion, Peer peer, String nonce) {}
         this.isInitiator = isInitiator;
         byte[] nonce = new byte[16];
         RANDOM.nextBytes(nonce);
-        this.ownHello = new Hello(RecordCodec.PROTOCOL_VERSION, self, HexFormat.of().formatHex(nonce));
+        this.ownHello =
+                new Hello(RecordCodec.PROTOCOL_VERSION, self, HexFormat.of().formatHex(nonce));
     }
 
     static long createIncarnation() {
@@ -66,8 +67,8 @@ record Hello(int protocolVersion, Peer peer, String nonce) {}
         if (peerHello == null) {
             peerHello = envelope.readBody(Hello.class);
             if (peerHello.protocolVersion() != RecordCodec.PROTOCOL_VERSION) {
-                throw new IOException(
-                        "Peer has protocol version " + peerHello.protocolVersion() + ", expected " + RecordCodec.PROTOCOL_VERSION);
+                throw new IOException("Peer has protocol version " + peerHello.protocolVersion() + ", expected "
+                        + RecordCodec.PROTOCOL_VERSION);
             }
             if (isInitiator) {
                 sendRecord(channel, new Proof(computeHmac(true, ownHello, peerHello)));

@@ -157,10 +157,9 @@ final class StoreCluster implements AutoCloseable {
         liveWorkers.addAll(workers);
     }
 
-    /** Prepares {@code table} on a coordinator that has run no query, as before its publication. */
-    void prepareVersion(TestTable table) {
-        createDirectory()
-                .prepareVersion(table.createSchema(), this::runPlan, List.of(coordinatorTransport.getAddress()))
+    void prepareVersion(ImageDirectory coordinator, TestTable table) {
+        coordinator
+                .prepareVersions(List.of(table.createSchema()), this::runPlan)
                 .join();
     }
 
@@ -243,7 +242,7 @@ final class StoreCluster implements AutoCloseable {
         }
     }
 
-    CompletableFuture<List<List<Object>>> runPlan(QueryPlan plan) {
+    private CompletableFuture<List<List<Object>>> runPlan(QueryPlan plan) {
         CompletableFuture<List<List<Object>>> result =
                 runPermission.thenApplyAsync(_ -> runBuild(plan), Thread.ofPlatform()::start);
         runs.add(result);

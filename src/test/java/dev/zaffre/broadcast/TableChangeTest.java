@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,12 +58,17 @@ class TableChangeTest {
     }
 
     @Test
-    void preparedVersionNeedsNoBuildOrTransferOnAnotherCoordinator() {
+    void versionThatTwoCoordinatorsPrepareIsBuiltOnceAndThenNeedsNoTransfer() {
         startCluster(Map.of(), false);
         TestTable next = createNextVersion();
 
-        cluster.prepareVersion(next);
+        ImageDirectory otherDirectory = cluster.createDirectory();
+        otherDirectory.acquire(List.of(table.createSpec(KEY))).join().close();
 
+        StoreCluster.runConcurrently(Stream.of(cluster.directory, otherDirectory)
+                .map(directory -> () -> cluster.prepareVersion(directory, next)));
+
+        assertThat(cluster.sumMetric("builds")).isEqualTo(2);
         assertThat(cluster.directory.isUniqueKey(TestTable.NAME, next.version(), List.of("c0")))
                 .isTrue();
         assertThat(cluster.directory.acquire(List.of(next.createSpec(KEY)))).isCompleted();
@@ -77,7 +83,7 @@ class TableChangeTest {
         TestTable next = createNextVersion();
         cluster.runPermission = CompletableFuture.failedFuture(new ZaffreException(ErrorCode.BUSY, "no memory"));
 
-        cluster.prepareVersion(next);
+        cluster.prepareVersion(cluster.directory, next);
 
         cluster.runPermission = CompletableFuture.completedFuture(null);
         verifyJoins(next);

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.admission;
 
 import dev.zaffre.common.UsageLedger;
+import dev.zaffre.common.Workload;
 
 /**
  * The keys by which resources are divided: first among users, then among a user's applications, then among the connections
@@ -11,6 +12,20 @@ import dev.zaffre.common.UsageLedger;
 public record QueryOwner(String user, ResourceGroup group, int application, int connection) {
     /** The owner of work that all users share, such as the build of a table's image. */
     public static final QueryOwner SYSTEM = new QueryOwner("", ResourceGroup.DEFAULT, 0, 0);
+
+    /** The owner of shared work that no query waits for, such as the images of an unpublished table version. */
+    public static final QueryOwner BACKGROUND = new QueryOwner(
+            Workload.BACKGROUND_GROUP,
+            new ResourceGroup(
+                    Workload.BACKGROUND_GROUP,
+                    1,
+                    ResourceGroup.QueryClass.BATCH,
+                    Integer.MAX_VALUE,
+                    Long.MAX_VALUE,
+                    Long.MAX_VALUE,
+                    ResourceGroup.DEFAULT.maxRunTime()),
+            0,
+            0);
 
     /** Bounds the cost of {@link #hashStatement}, which runs on event loops. */
     private static final int MAX_HASHED_LENGTH = 4096;

@@ -22,7 +22,9 @@ import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.storage.CoordinatorStorage;
 import dev.zaffre.storage.TableSnapshot;
 import dev.zaffre.transport.Transport;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -52,6 +54,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new AttemptRunner(transport, host, membership),
                 memoryShortage,
                 new AdmissionController(configuration, memoryShortage));
+        storage.setVersionPreparer(this::prepareImages);
         catalog = new ClusterCatalog(lookups, images, membership);
         planner = new QueryPlanner(catalog, configuration);
     }
@@ -89,6 +92,15 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
 
     private CompletableFuture<List<List<Object>>> runSharedBuild(QueryPlan plan) {
         return new BuildRunner(services, QueryOwner.SYSTEM, new PlanMonitor(false)).run(plan);
+    }
+
+    private CompletableFuture<?> prepareImages(TableSnapshot proposed) {
+        List<TableSchema> newVersions = new ArrayList<>(proposed.listTables());
+        try (TableSnapshot current = services.storage().pinTables()) {
+            newVersions.removeAll(Set.copyOf(current.listTables()));
+        }
+        return services.images()
+                .prepareVersions(newVersions, new BuildRunner(services, QueryOwner.BACKGROUND, new PlanMonitor(false)));
     }
 
     private static List<LiveWorker> listLiveWorkers(Membership membership) {

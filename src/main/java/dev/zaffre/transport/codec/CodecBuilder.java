@@ -1,14 +1,10 @@
 package dev.zaffre.transport.codec;
 
-import java.util.function.Function;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JavaType;
 import dev.zaffre.common.Json;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +14,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,11 +66,13 @@ final class CodecBuilder {
 
     private final Map<String, List<String>> membersByType = new TreeMap<>();
 
-/** Returns the components, constants or subtypes, in order, of each declaration that the built codecs depend on. */
-Map<String, List<String>> getMembersByType() { return membersByType; }
+    /** Returns the components, constants or subtypes, in order, of each declaration that the built codecs depend on. */
+    Map<String, List<String>> getMembersByType() {
+        return membersByType;
+    }
 
     ValueCodec buildCodec(JavaType type) throws ReflectiveOperationException {
-        
+
         Class<?> rawClass = type.getRawClass();
         ValueCodec known = codecsByType.getOrDefault(type, SCALAR_CODECS.get(rawClass));
         if (known != null) {
@@ -96,7 +96,9 @@ Map<String, List<String>> getMembersByType() { return membersByType; }
     }
 
     @SuppressWarnings("EnumOrdinal") // Constants are only appended.
-    private ValueCodec buildEnumCodec(JavaType type) { Object[] constants = type.getRawClass().getEnumConstants(); recordMembers(type, constants, constant -> ((Enum<?>) constant).name());
+    private ValueCodec buildEnumCodec(JavaType type) {
+        Object[] constants = type.getRawClass().getEnumConstants();
+        recordMembers(type, constants, constant -> ((Enum<?>) constant).name());
         return new ValueCodec(
                 (output, value) -> output.writeLong(((Enum<?>) value).ordinal()),
                 input -> constants[input.readIndex(constants.length)]);
@@ -104,20 +106,29 @@ Map<String, List<String>> getMembersByType() { return membersByType; }
 
     private ValueCodec buildRecordCodec(JavaType type) throws ReflectiveOperationException {
         RecordComponent[] components = type.getRawClass().getRecordComponents();
-        recordMembers(type, components, component -> component.getGenericType().getTypeName() + " " + component.getName());
-RecordLayout layout = new RecordLayout(type.getRawClass());
-ValueCodec codec = new ValueCodec(layout::writeRecord, layout::readRecord);
-codecsByType.put(type, codec);
-for (RecordComponent component : components) {
- layout.addComponent(component, buildCodec(Json.BINARY.getTypeFactory().resolveMemberType(component.getGenericType(), type.getBindings())));
-}
-return codec; }
+        recordMembers(
+                type, components, component -> component.getGenericType().getTypeName() + " " + component.getName());
+        RecordLayout layout = new RecordLayout(type.getRawClass());
+        ValueCodec codec = new ValueCodec(layout::writeRecord, layout::readRecord);
+        codecsByType.put(type, codec);
+        for (RecordComponent component : components) {
+            layout.addComponent(
+                    component,
+                    buildCodec(Json.BINARY
+                            .getTypeFactory()
+                            .resolveMemberType(component.getGenericType(), type.getBindings())));
+        }
+        return codec;
+    }
 
-private <T> void recordMembers(JavaType type, T[] members, Function<T, String> formatter) { membersByType.put(type.toCanonical(), Stream.of(members).map(formatter).toList()); }
+    private <T> void recordMembers(JavaType type, T[] members, Function<T, String> formatter) {
+        membersByType.put(type.toCanonical(), Stream.of(members).map(formatter).toList());
+    }
 
     private ValueCodec buildSealedCodec(JavaType type) throws ReflectiveOperationException {
         Class<?>[] subtypes = requireNonNull(type.getRawClass().getPermittedSubclasses());
-        recordMembers(type, subtypes, Class::getName); ValueCodec[] codecs = new ValueCodec[subtypes.length];
+        recordMembers(type, subtypes, Class::getName);
+        ValueCodec[] codecs = new ValueCodec[subtypes.length];
         ValueCodec codec = new ValueCodec(
                 (output, value) -> {
                     int index = 0;

@@ -1,6 +1,5 @@
 package dev.zaffre.transport.codec;
 
-
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;

@@ -19,9 +19,8 @@ import java.util.zip.CRC32C;
  * dropping a part of a plan would give a wrong answer.
  */
 public final class RecordCodec {
-/** Nodes with different values refuse each other. Only a change that is not compatible increments it. */
-public static final int PROTOCOL_VERSION = 4;
-
+    /** Nodes with different values refuse each other. Only a change that is not compatible increments it. */
+    public static final int PROTOCOL_VERSION = 4;
 
     private static final ClassValue<ValueCodec> CODECS = new ClassValue<>() {
         @Override
@@ -69,7 +68,7 @@ public static final int PROTOCOL_VERSION = 4;
 
     public static void writeValue(WireOutput output, Object value) {
         Class<?> type = value.getClass();
-        
+
         try {
             CODECS.get(type).writer().write(output, value);
         } catch (IOException | ReflectiveOperationException e) {
@@ -78,7 +77,7 @@ public static final int PROTOCOL_VERSION = 4;
     }
 
     public static <T> T readValue(WireInput input, Class<T> type) throws IOException {
-        
+
         try {
             return type.cast(CODECS.get(type).reader().read(input));
         } catch (ReflectiveOperationException | IllegalArgumentException e) {

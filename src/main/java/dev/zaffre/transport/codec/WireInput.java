@@ -41,17 +41,24 @@ public final class WireInput {
     }
 
     /** Reads the length of a block, and returns the offset of its end. */
-int beginBlock() throws IOException { int length = readLength(); return offset + length; }
+    int beginBlock() throws IOException {
+        int length = readLength();
+        return offset + length;
+    }
 
-boolean isBefore(int endOffset) { return offset < endOffset; }
+    boolean isBefore(int endOffset) {
+        return offset < endOffset;
+    }
 
-/** Skips the rest of a block. */
-void endBlock(int endOffset) throws IOException {
- if (offset > endOffset) { throw new IOException("A value of the message header ends after its record, at offset " + offset); }
- offset = endOffset;
-}
+    /** Skips the rest of a block. */
+    void endBlock(int endOffset) throws IOException {
+        if (offset > endOffset) {
+            throw new IOException("A value of the message header ends after its record, at offset " + offset);
+        }
+        offset = endOffset;
+    }
 
-/** Reads an element count. Every element takes a byte or more, which bounds what a damaged count allocates. */
+    /** Reads an element count. Every element takes a byte or more, which bounds what a damaged count allocates. */
     int readLength() throws IOException {
         long length = readLong();
         if (length < 0 || length > bytes.length - offset) {

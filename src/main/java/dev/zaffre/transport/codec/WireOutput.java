@@ -28,22 +28,25 @@ public final class WireOutput {
     }
 
     /** Starts bytes that {@link #endBlock} prefixes with their count, and returns their offset. */
-int beginBlock() { writeLong(0); return length; }
+    int beginBlock() {
+        writeLong(0);
+        return length;
+    }
 
-void endBlock(int startOffset) {
- int byteCount = length - startOffset;
- // The count has a sign bit, and beginBlock has reserved the byte of its first 7 bits.
- int extraByteCount = (Integer.SIZE - Integer.numberOfLeadingZeros(byteCount)) / 7;
- if (extraByteCount > 0) {
-  ensureSpace(extraByteCount);
-  System.arraycopy(bytes, startOffset, bytes, startOffset + extraByteCount, byteCount);
- }
- length = startOffset - 1;
- writeLong(byteCount);
- length += byteCount;
-}
+    void endBlock(int startOffset) {
+        int byteCount = length - startOffset;
+        // The count has a sign bit, and beginBlock has reserved the byte of its first 7 bits.
+        int extraByteCount = (Integer.SIZE - Integer.numberOfLeadingZeros(byteCount)) / 7;
+        if (extraByteCount > 0) {
+            ensureSpace(extraByteCount);
+            System.arraycopy(bytes, startOffset, bytes, startOffset + extraByteCount, byteCount);
+        }
+        length = startOffset - 1;
+        writeLong(byteCount);
+        length += byteCount;
+    }
 
-public byte[] toByteArray() {
+    public byte[] toByteArray() {
         return Arrays.copyOf(bytes, length);
     }
 

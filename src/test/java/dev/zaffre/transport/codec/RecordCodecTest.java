@@ -1,7 +1,5 @@
 package dev.zaffre.transport.codec;
 
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,11 +9,13 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongFunction;
-import net.jqwik.api.constraints.IntRange;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -39,13 +39,19 @@ class RecordCodecTest {
             BigDecimal embeddedDecimal,
             boolean flag) {}
 
-    record LaterLeaf(String text, Integer count, boolean flag, List<Long> values, String name, @Ignorable long hint) {}
+    record LaterLeaf(
+            String text,
+            Integer count,
+            boolean flag,
+            List<Long> values,
+            String name,
+            @Ignorable long hint) {}
 
-record Leaves(List<Leaf> leaves, String lastField) {}
+    record Leaves(List<Leaf> leaves, String lastField) {}
 
-record LaterLeaves(List<LaterLeaf> leaves, String lastField) {}
+    record LaterLeaves(List<LaterLeaf> leaves, String lastField) {}
 
-record Message(Sample sample, byte[] lastField) {}
+    record Message(Sample sample, byte[] lastField) {}
 
     private static final Sample SAMPLE = new Sample(
             new Branch(Arrays.asList(new Leaf("naïve 😀", Integer.MIN_VALUE), null, new Branch(List.of()))),
@@ -79,21 +85,31 @@ record Message(Sample sample, byte[] lastField) {}
     }
 
     @Property(tries = 200, seed = "1")
-void readsRecordsOfAnEarlierAndALaterRelease(@ForAll @IntRange(max = 9000) int textLength, @ForAll long hint) {
- String text = "x".repeat(textLength);
- Leaves earlier = new Leaves(List.of(new Leaf(text, 1), new Leaf("", 2)), "end");
- LongFunction<LaterLeaves> later = value -> new LaterLeaves(List.of(new LaterLeaf(text, 1, false, List.of(), null, value), new LaterLeaf("", 2, false, List.of(), null, 0)), "end");
+    void readsRecordsOfAnEarlierAndALaterRelease(@ForAll @IntRange(max = 9000) int textLength, @ForAll long hint) {
+        String text = "x".repeat(textLength);
+        Leaves earlier = new Leaves(List.of(new Leaf(text, 1), new Leaf("", 2)), "end");
+        LongFunction<LaterLeaves> later = value -> new LaterLeaves(
+                List.of(
+                        new LaterLeaf(text, 1, false, List.of(), null, value),
+                        new LaterLeaf("", 2, false, List.of(), null, 0)),
+                "end");
 
- assertThat(RecordCodec.decodeValue(RecordCodec.encodeValue(later.apply(hint)), Leaves.class)).isEqualTo(earlier);
- assertThat(RecordCodec.decodeValue(RecordCodec.encodeValue(earlier), LaterLeaves.class)).isEqualTo(later.apply(0));
-}
+        assertThat(RecordCodec.decodeValue(RecordCodec.encodeValue(later.apply(hint)), Leaves.class))
+                .isEqualTo(earlier);
+        assertThat(RecordCodec.decodeValue(RecordCodec.encodeValue(earlier), LaterLeaves.class))
+                .isEqualTo(later.apply(0));
+    }
 
-@Test
-void refusesToDropAComponentThatIsInUse() {
- for (LaterLeaf leaf : List.of(new LaterLeaf("", 0, true, List.of(), null, 0), new LaterLeaf("", 0, false, List.of(0L), null, 0), new LaterLeaf("", 0, false, List.of(), "", 0))) {
-  assertThatThrownBy(() -> RecordCodec.decodeValue(RecordCodec.encodeValue(leaf), Leaf.class)).hasMessageContaining("upgrade this node");
- }
-}
+    @Test
+    void refusesToDropAComponentThatIsInUse() {
+        for (LaterLeaf leaf : List.of(
+                new LaterLeaf("", 0, true, List.of(), null, 0),
+                new LaterLeaf("", 0, false, List.of(0L), null, 0),
+                new LaterLeaf("", 0, false, List.of(), "", 0))) {
+            assertThatThrownBy(() -> RecordCodec.decodeValue(RecordCodec.encodeValue(leaf), Leaf.class))
+                    .hasMessageContaining("upgrade this node");
+        }
+    }
 
     @Test
     @Tag(Fuzzer.TAG)
@@ -107,7 +123,7 @@ void refusesToDropAComponentThatIsInUse() {
     @Test
     void refusesDeepNestingOfLongLists() throws IOException {
         WireOutput output = new WireOutput();
-        
+
         for (int depth = 0; depth < 200_000; depth++) {
             // A record with a list of 100,000 elements, the first of which is another branch.
             LongStream.of(100_000, 1, 1, 100_000, 1, 1).forEach(output::writeLong);

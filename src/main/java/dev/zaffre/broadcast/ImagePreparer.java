@@ -2,20 +2,18 @@ package dev.zaffre.broadcast;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
-import dev.zaffre.broadcast.ImageUsage.UsedColumn;
-import dev.zaffre.broadcast.SharedImage.Location;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Futures;
-import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec.TableImage;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,62 +26,51 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds and distributes the images of a table version before it is published, so that no query waits for them. It covers
- * the keys and columns in use on any coordinator. Its methods block.
+ * the keys and columns that this coordinator's queries have used recently. Thread-safe.
  */
-final class VersionPreparer {
+final class ImagePreparer {
     /** Has a worker load those sections of an image of which its queries read another version. */
     static final RequestType<ImageDescriptor, Empty> PREFETCH_IMAGE =
             new RequestType<>("broadcast.prefetch_image", ImageDescriptor.class, Empty.class);
 
-    private static final RequestType<TableReference, UsedColumns> LIST_USED_COLUMNS =
-            new RequestType<>("broadcast.list_used_columns", TableReference.class, UsedColumns.class);
-    private static final RequestType<ImageLocations, Empty> ADD_LOCATIONS =
-            new RequestType<>("broadcast.add_locations", ImageLocations.class, Empty.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ImagePreparer.class);
+    /** Covers the nightly change of a table that is not queried on weekends. */
+    private static final Duration MAX_IDLE_TIME = Duration.ofDays(3);
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(VersionPreparer.class);
-    private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_COLUMN_COUNT = 16_384;
     private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
     private static final Duration MIN_PREFETCH_TIMEOUT = Duration.ofSeconds(10);
     /** A throttled worker with one core loads an image at least this fast. */
     private static final long MIN_BYTES_PER_SECOND = 10 << 20;
 
-    private record TableReference(String tableName) {}
-
-    private record UsedColumns(List<UsedColumn> columns) {}
-
-    private record ImageLocations(String imageId, List<Location> locations) {}
+    private record UsedColumn(String tableName, List<String> keyNames, String columnName) {}
 
     private final BuildCluster cluster;
-    private final ImageUsage usage;
     private final Function<String, SharedImage> imagesById;
+    private final Cache<UsedColumn, Boolean> usedColumns = CacheBuilder.newBuilder()
+            .expireAfterWrite(MAX_IDLE_TIME)
+            .maximumSize(MAX_COLUMN_COUNT)
+            .build();
 
-    VersionPreparer(BuildCluster cluster, ImageUsage usage, Function<String, SharedImage> imagesById) {
+    ImagePreparer(BuildCluster cluster, Function<String, SharedImage> imagesById) {
         this.cluster = cluster;
-        this.usage = usage;
         this.imagesById = imagesById;
     }
 
-    void registerHandlers() {
-        cluster.transport()
-                .registerSyncHandler(
-                        LIST_USED_COLUMNS, (_, table) -> new UsedColumns(usage.listColumns(table.tableName())));
-        cluster.transport().registerSyncHandler(ADD_LOCATIONS, (_, image) -> {
-            imagesById.apply(image.imageId()).addLocations(image.locations());
-            return Empty.INSTANCE;
-        });
+    void recordUse(TableImage spec, List<String> keyNames) {
+        spec.columns()
+                .forEach(column -> usedColumns.put(new UsedColumn(spec.tableName(), keyNames, column.name()), true));
     }
 
-    /** Logs a failure, after which the first query builds what is missing. */
-    void prepareVersion(TableSchema table, PlanRunner runner, List<NodeAddress> otherCoordinators) {
-        List<UsedColumn> columns = new ArrayList<>(usage.listColumns(table.name()));
-        callCoordinators(otherCoordinators, LIST_USED_COLUMNS, new TableReference(table.name()))
-                .forEach(response -> columns.addAll(response.columns()));
-        columns.stream()
+    /** Blocks until the images are ready. It logs a failure, after which the first query builds what is missing. */
+    void prepareVersion(TableSchema table, PlanRunner runner) {
+        usedColumns.asMap().keySet().stream()
+                .filter(column -> column.tableName().equals(table.name()))
                 .collect(Collectors.groupingBy(
                         UsedColumn::keyNames, Collectors.mapping(UsedColumn::columnName, Collectors.toSet())))
                 .forEach((keyNames, columnNames) -> {
                     try {
-                        prepareImage(table, keyNames, columnNames, runner, otherCoordinators);
+                        prepareImage(table, keyNames, columnNames, runner);
                     } catch (ZaffreException e) {
                         LOGGER.warn(
                                 "Cannot prepare the broadcast image of table {} by {}: {}",
@@ -94,12 +81,7 @@ final class VersionPreparer {
                 });
     }
 
-    private void prepareImage(
-            TableSchema table,
-            List<String> keyNames,
-            Set<String> columnNames,
-            PlanRunner runner,
-            List<NodeAddress> otherCoordinators) {
+    private void prepareImage(TableSchema table, List<String> keyNames, Set<String> columnNames, PlanRunner runner) {
         List<Column> columns = table.columns().stream()
                 .filter(column -> columnNames.contains(column.name()) && column.type() != null)
                 .map(column -> new Column(column.name(), requireNonNull(column.type())))
@@ -114,7 +96,6 @@ final class VersionPreparer {
         String imageId = SectionId.createImageId(table.name(), table.version(), keyNames);
         SharedImage image = imagesById.apply(imageId);
         prefetchImage(Futures.getResult(image.resolve(new SharedImage.Request(spec, runner, true))));
-        var _ = callCoordinators(otherCoordinators, ADD_LOCATIONS, new ImageLocations(imageId, image.listLocations()));
     }
 
     /** Waits until each worker has the image, has failed to load it, or is no longer live. */
@@ -132,17 +113,5 @@ final class VersionPreparer {
                     .completeOnTimeout(false, LIVENESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         }
-    }
-
-    /** Returns the responses of the coordinators that answer in time. */
-    private <Q, R> List<R> callCoordinators(List<NodeAddress> addresses, RequestType<Q, R> type, Q request) {
-        List<CompletableFuture<R>> calls = addresses.stream()
-                .map(address -> cluster.transport().connect(address).call(type, request, COORDINATOR_TIMEOUT))
-                .toList();
-        Futures.whenAllEnd(calls).exceptionally(_ -> null).join();
-        return calls.stream()
-                .filter(call -> !call.isCompletedExceptionally())
-                .map(CompletableFuture::resultNow)
-                .toList();
     }
 }
