@@ -198,7 +198,8 @@ public final class LocalImport {
     private boolean isComplete(List<String> blobIds) {
         Manifest manifest = findReadableManifest(blobIds);
         return manifest != null
-                && assignWorkers(manifest).equals(manifest)
+                && manifest.replicaCount() == replicaCount
+                && assignWorkers(manifest).entries().equals(manifest.entries())
                 && manifest.entries().stream()
                         .allMatch(entry -> entry.workerIds().stream().allMatch(id -> hasCopy(id, entry)));
     }

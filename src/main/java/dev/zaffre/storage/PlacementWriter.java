@@ -20,9 +20,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -39,6 +38,8 @@ final class PlacementWriter {
     private interface Placement {
         List<String> selectWorkers(Manifest.Entry entry);
     }
+
+    private record Copy(long fileId, List<Connection> targets) {}
 
     private final TablePins pins;
     private final Holdings holdings;
@@ -146,12 +147,14 @@ final class PlacementWriter {
             UnaryOperator<Set<String>> updateDrainedIds,
             Function<CopySets, Placement> createPlacement)
             throws IOException {
+        Set<Copy> completedCopies = new HashSet<>();
         while (true) {
             TableSet base = change.readLatestTables();
             Set<String> drainedIds = updateDrainedIds.apply(base.getState().drainedWorkerIds());
             Collection<Manifest> manifests = workerCalls.repeatAfterWorkerLoss(
                     drainedIds,
-                    workers -> copyMovedFiles(base, createPlacement.apply(Holdings.createRing(workers)), workers));
+                    workers -> copyMovedFiles(
+                            base, createPlacement.apply(Holdings.createRing(workers)), workers, completedCopies));
             boolean isUnchanged =
                     manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
             if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {
@@ -160,25 +163,35 @@ final class PlacementWriter {
         }
     }
 
-    /** Returns the manifests that change. */
-    private Collection<Manifest> copyMovedFiles(TableSet tables, Placement placement, List<Worker> workers) {
-        Map<String, Manifest> changedManifests = new HashMap<>();
+    /** Returns the manifests that change. It skips {@code completedCopies}, so that a repetition can finish between two appends. */
+    private Collection<Manifest> copyMovedFiles(
+            TableSet tables, Placement placement, List<Worker> workers, Set<Copy> completedCopies) {
+        List<Manifest> changedManifests = new ArrayList<>();
         List<Manifest.Entry> copies = new ArrayList<>();
         for (Manifest manifest : tables.listManifests()) {
+            int previousCopyCount = copies.size();
             List<Manifest.Entry> entries = new ArrayList<>();
             for (Manifest.Entry entry : manifest.entries()) {
                 List<String> workerIds = placement.selectWorkers(entry);
                 entries.add(entry.withWorkerIds(workerIds));
                 if (!workerIds.equals(entry.workerIds())) {
                     copies.add(entry.withWorkerIds(listCopyTargets(entry, workerIds)));
-                    changedManifests.put(manifest.schema().name(), manifest.withEntries(entries));
                 }
             }
+            if (copies.size() > previousCopyCount) {
+                changedManifests.add(manifest.withEntries(entries));
+            }
         }
-        if (!copies.isEmpty()) {
-            workerCalls.copyFiles(copies, workers, holdings::listSources);
-        }
-        return changedManifests.values();
+        Function<Manifest.Entry, Copy> describeCopy = entry -> new Copy(
+                entry.fileId(),
+                workers.stream()
+                        .filter(worker -> entry.workerIds().contains(worker.id()))
+                        .map(Worker::connection)
+                        .toList());
+        copies.removeIf(entry -> completedCopies.contains(describeCopy.apply(entry)));
+        workerCalls.copyFiles(copies, workers, holdings::listSources);
+        copies.forEach(entry -> completedCopies.add(describeCopy.apply(entry)));
+        return changedManifests;
     }
 
     /** A newly assigned worker is a target even if it has a copy, because it may be about to delete that as surplus. */

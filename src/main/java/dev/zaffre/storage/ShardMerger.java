@@ -72,7 +72,7 @@ final class ShardMerger {
                 .map(column -> mergeColumn(column, entries, rowCount))
                 .toList();
         TableSchema schema = new TableSchema(first.name(), Manifest.computeVersion(entries), columns, rowCount, null);
-        return new Manifest(schema, replicaCount, entries, List.of());
+        return Manifest.of(schema, replicaCount, entries);
     }
 
     /**

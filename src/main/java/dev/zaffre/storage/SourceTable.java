@@ -2,6 +2,7 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
@@ -12,6 +13,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Partitions;
 import dev.zaffre.storage.parquet.ParquetLayout;
@@ -112,10 +114,17 @@ public final class SourceTable {
         List<Manifest.Entry> entries = createEntries();
         Map<Long, FileIndex> indexesByFileId =
                 files.stream().collect(Collectors.toMap(file -> file.file().id(), SourceFile::getIndex));
-        List<Manifest.SampledSplit> sample = Manifest.selectSample(entries).stream()
-                .map(key -> requireNonNull(indexesByFileId.get(key.fileId())).sampleSplit(key, columns))
-                .toList();
-        return new Manifest(computeSchema(entries), 1, entries, sample);
+        double rate = FileSample.computeRate(splits.size());
+        return Manifest.of(
+                computeSchema(entries),
+                1,
+                Lists.transform(
+                        entries,
+                        entry -> FileSample.addSample(
+                                entry,
+                                rate,
+                                key -> requireNonNull(indexesByFileId.get(key.fileId()))
+                                        .sampleSplit(key, columns))));
     }
 
     List<SourceFile> getFiles() {

@@ -3,6 +3,7 @@ package dev.zaffre.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Manifest.SampledSplit;
 import dev.zaffre.storage.manifest.Manifest.SplitKey;
@@ -27,10 +28,7 @@ final class StatisticsCollector {
     StatisticsCollector(WorkerCalls workerCalls, Manifest manifest, Function<Manifest.Entry, Worker> selectHolder) {
         this.workerCalls = workerCalls;
         this.manifest = manifest;
-        columns = manifest.schema().columns().stream()
-                .filter(column -> column.type() != null)
-                .map(column -> new Column(column.name(), requireNonNull(column.type())))
-                .toList();
+        columns = Manifest.listStoredColumns(manifest.schema().columns());
         Map<String, Worker> workersById = new HashMap<>();
         for (Manifest.Entry entry : manifest.entries()) {
             Worker holder = selectHolder.apply(entry);
@@ -40,17 +38,26 @@ final class StatisticsCollector {
         workers = List.copyOf(workersById.values());
     }
 
-    List<SampledSplit> collectSample() {
-        Map<String, List<SplitKey>> keysByWorkerId = Manifest.selectSample(manifest.entries()).stream()
+    /** Returns the manifest with its sample. */
+    Manifest addSample() {
+        List<Manifest.Entry> entries = manifest.entries();
+        double rate = FileSample.computeRate(entries.stream()
+                .mapToLong(entry -> entry.splitRowCounts().size())
+                .sum());
+        Map<String, List<SplitKey>> keysByWorkerId = entries.stream()
+                .flatMap(entry -> FileSample.selectSplits(entry, rate).stream())
                 .collect(Collectors.groupingBy(key -> getHolderId(key.fileId())));
-        return workerCalls
+        Map<SplitKey, SampledSplit> splitsByKey = workerCalls
                 .callWorkers(
                         workers,
                         StorageMessages.SAMPLE_SPLITS,
                         worker -> new SampleRequest(keysByWorkerId.getOrDefault(worker.id(), List.of()), columns))
                 .stream()
                 .flatMap(sample -> sample.splits().stream())
-                .toList();
+                .collect(Collectors.toMap(SampledSplit::key, split -> split));
+        return manifest.withEntries(entries.stream()
+                .map(entry -> FileSample.addSample(entry, rate, key -> requireNonNull(splitsByKey.get(key))))
+                .toList());
     }
 
     private String getHolderId(long fileId) {

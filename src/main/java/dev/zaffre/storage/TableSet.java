@@ -6,7 +6,6 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestCodec;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,14 +19,11 @@ final class TableSet {
     private final CatalogState state;
     private final Map<String, TableVersion> tablesByName;
     private final List<TableSchema> schemas;
-    private final Map<Long, Manifest.Entry> entriesByFileId = new HashMap<>();
 
     private TableSet(CatalogState state, Map<String, TableVersion> tablesByName) {
         this.state = state;
         this.tablesByName = tablesByName;
         schemas = listManifests().stream().map(Manifest::schema).toList();
-        listManifests()
-                .forEach(manifest -> manifest.entries().forEach(entry -> entriesByFileId.put(entry.fileId(), entry)));
     }
 
     /** Returns the set of {@code next}, which shares the unchanged versions of this one. */
@@ -38,9 +34,7 @@ final class TableSet {
             boolean isUnchanged = table.getValue().equals(state.blobIdsByTable().get(table.getKey()));
             tables.put(
                     table.getKey(),
-                    previous != null && isUnchanged
-                            ? previous
-                            : new TableVersion(ManifestCodec.decode(table.getValue(), blobs)));
+                    previous != null && isUnchanged ? previous : TableVersion.read(table.getValue(), blobs, previous));
         }
         return new TableSet(next, tables);
     }
@@ -73,6 +67,12 @@ final class TableSet {
     }
 
     Manifest.@Nullable Entry findEntry(long fileId) {
-        return entriesByFileId.get(fileId);
+        for (TableVersion table : tablesByName.values()) {
+            Manifest.Entry entry = table.getIndex().findEntry(fileId);
+            if (entry != null) {
+                return entry;
+            }
+        }
+        return null;
     }
 }

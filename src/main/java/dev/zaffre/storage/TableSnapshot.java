@@ -41,7 +41,7 @@ public final class TableSnapshot implements AutoCloseable {
 
     /** Returns every split of the table version of {@code scan}, in table order; the same list on each call. */
     public List<Split> listAllSplits(PlanNode.Scan scan) {
-        return getReadableVersion(scan).getAllSplits().getSplits();
+        return getReadableVersion(scan).getAllSplits();
     }
 
     /** Returns the rows of the splits that workers do not prune; an estimate if the sample is not the whole table. */

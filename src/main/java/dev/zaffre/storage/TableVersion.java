@@ -1,37 +1,33 @@
 package dev.zaffre.storage;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.manifest.Manifest;
-import dev.zaffre.storage.manifest.Manifest.SplitKey;
+import dev.zaffre.storage.manifest.ManifestCodec;
 import dev.zaffre.storage.manifest.ManifestIndex;
-import dev.zaffre.storage.parquet.ChunkStatistics;
-import java.util.ArrayList;
-import java.util.HashMap;
+import dev.zaffre.storage.manifest.ManifestPart;
+import java.io.IOException;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A manifest, indexed for the queries of a coordinator. Immutable. */
 final class TableVersion {
     private final ManifestIndex index;
-    private final Map<SplitKey, Map<String, ChunkStatistics>> sampledStatistics = new HashMap<>();
-    private final SplitIndex allSplits;
-    private final SplitIndex sample;
-    private final long sampledRowCount;
+    private final TableSplits splits;
+    private final TableSample sample;
 
-    TableVersion(Manifest manifest) {
-        index = new ManifestIndex(manifest);
-        manifest.sample().forEach(split -> sampledStatistics.put(split.key(), split.statistics()));
-        List<Split> splits = listSplits(manifest);
-        allSplits = indexSplits(splits);
-        sample = manifest.sample().size() == splits.size()
-                ? allSplits
-                : indexSplits(splits.stream()
-                        .filter(split -> sampledStatistics.containsKey(getKey(split)))
-                        .toList());
-        sampledRowCount = countRows(sample.getSplits());
+    /** Shares the indexes of the parts that {@code previous} has too. */
+    TableVersion(Manifest manifest, @Nullable TableVersion previous) {
+        index = new ManifestIndex(manifest, previous == null ? null : previous.index);
+        splits = new TableSplits(index.getParts());
+        sample = new TableSample(index, splits.size());
+    }
+
+    /** Reads only the blobs that {@code previous} lacks. */
+    static TableVersion read(List<String> blobIds, ManifestCodec.BlobReader blobs, @Nullable TableVersion previous)
+            throws IOException {
+        List<ManifestPart> knownParts =
+                previous == null ? List.of() : previous.getManifest().parts();
+        return new TableVersion(ManifestCodec.decode(blobIds, blobs, knownParts), previous);
     }
 
     Manifest getManifest() {
@@ -42,59 +38,11 @@ final class TableVersion {
         return index;
     }
 
-    SplitIndex getAllSplits() {
-        return allSplits;
+    TableSplits getAllSplits() {
+        return splits;
     }
 
-    /** A filter that excludes the whole of an incomplete sample is taken to select one split. */
     long countCandidateRows(PlanNode.Scan scan) {
-        long tableRowCount = getManifest().schema().rowCount();
-        if (scan.filter() == null) {
-            return tableRowCount;
-        }
-        long rowCount = countRows(sample.listCandidates(scan));
-        if (sample.equals(allSplits)) {
-            return rowCount;
-        }
-        return Math.max(
-                tableRowCount / allSplits.getSplits().size(),
-                Math.round((double) rowCount / sampledRowCount * tableRowCount));
-    }
-
-    private SplitIndex indexSplits(List<Split> splits) {
-        return new SplitIndex(splits, this::getStatistics);
-    }
-
-    private ChunkStatistics getStatistics(Split split, Column column) {
-        Map<String, ChunkStatistics> fileStatistics =
-                requireNonNull(index.findEntry(split.fileId())).statistics();
-        return sampledStatistics
-                .getOrDefault(getKey(split), fileStatistics)
-                .getOrDefault(column.name(), ChunkStatistics.UNKNOWN);
-    }
-
-    private static SplitKey getKey(Split split) {
-        return new SplitKey(split.fileId(), split.indexInFile());
-    }
-
-    private static long countRows(List<Split> splits) {
-        long rowCount = 0;
-        for (Split split : splits) {
-            rowCount += split.rowCount();
-        }
-        return rowCount;
-    }
-
-    private static List<Split> listSplits(Manifest manifest) {
-        List<Split> splits = new ArrayList<>();
-        long firstRow = 0;
-        for (Manifest.Entry entry : manifest.entries()) {
-            for (int indexInFile = 0; indexInFile < entry.splitRowCounts().size(); indexInFile++) {
-                int rowCount = entry.splitRowCounts().get(indexInFile);
-                splits.add(new Split(splits.size(), entry.fileId(), indexInFile, rowCount, firstRow));
-                firstRow += rowCount;
-            }
-        }
-        return List.copyOf(splits);
+        return scan.filter() == null ? getManifest().schema().rowCount() : sample.estimateRowCount(scan);
     }
 }

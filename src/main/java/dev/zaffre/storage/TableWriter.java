@@ -117,7 +117,7 @@ final class TableWriter {
             merger.requireEveryShard(expectedIds);
             return merger.mergeShards(Holdings.createRing(importers), replicaCount);
         });
-        ManifestIndex index = new ManifestIndex(merged);
+        ManifestIndex index = new ManifestIndex(merged, null);
         return workerCalls.repeatAfterWorkerLoss(state.drainedWorkerIds(), targets -> {
             Manifest stored =
                     storeReplicas(merged, targets, fileId -> listSources(requireNonNull(index.findEntry(fileId))));
@@ -126,7 +126,7 @@ final class TableWriter {
                     workerCalls,
                     stored,
                     entry -> requireNonNull(targetsById.get(entry.workerIds().getFirst())));
-            return stored.withSample(collector.collectSample());
+            return collector.addSample();
         });
     }
 

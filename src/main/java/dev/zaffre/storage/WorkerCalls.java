@@ -73,7 +73,9 @@ final class WorkerCalls {
                             .add(copy));
         }
         callWorkers(
-                workers,
+                workers.stream()
+                        .filter(worker -> copiesByWorkerId.containsKey(worker.id()))
+                        .toList(),
                 StorageMessages.COPY_FILES,
                 worker -> new FileCopies(copiesByWorkerId.getOrDefault(worker.id(), List.of())));
     }

@@ -181,6 +181,6 @@ public final class WorkerStorage implements AutoCloseable {
             reconciler.getFiles().writeCopy(file.getIndex(), file::writeContent);
         }
         reconciler.reportFiles();
-        return table.createManifest().withSample(List.of());
+        return table.createManifest();
     }
 }

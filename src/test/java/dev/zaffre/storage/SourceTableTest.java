@@ -345,7 +345,7 @@ class SourceTableTest {
                 for (int index = 0; index < columns.size(); index++) {
                     Column column = columns.get(index);
                     ChunkStatistics statistics =
-                            manifest.sample().get(split).statistics().get(column.name());
+                            entry.sample().splits().get(split).statistics().get(column.name());
                     ChunkStatistics union = entry.statistics().get(column.name());
                     if (!isPossible(values.get(index), column.type(), statistics)
                             || !isPossible(values.get(index), column.type(), union)) {

@@ -13,6 +13,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.CopySets;
+import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Manifest.SampledSplit;
 import dev.zaffre.storage.parquet.ChunkStatistics;
@@ -35,11 +36,14 @@ class TableVersionTest {
     private static final int ROWS_PER_SPLIT = 50_000;
     private static final List<String> WORKER_IDS =
             IntStream.range(0, WORKER_COUNT).mapToObj("w%04d"::formatted).toList();
-    private static final TableVersion TABLE = new TableVersion(createManifest());
+    private static final TableVersion TABLE = new TableVersion(createManifest(), null);
 
     @Test
     void aBoundedSampleEstimatesTheCandidateRows() {
-        assertThat(TABLE.getManifest().sample()).hasSize(Manifest.MAX_SAMPLE_SIZE);
+        assertThat(TABLE.getManifest().entries().stream()
+                        .mapToInt(entry -> entry.sample().splits().size())
+                        .sum())
+                .isCloseTo(FileSample.TABLE_SAMPLE_SIZE, withinPercentage(5));
         assertThat(TABLE.countCandidateRows(createScanOfLastDays(7)))
                 .isCloseTo(7L * WORKER_COUNT * ROWS_PER_SPLIT, withinPercentage(20));
         assertThat(TABLE.countCandidateRows(createScanOfLastDays(0))).isEqualTo(ROWS_PER_SPLIT);
@@ -87,8 +91,13 @@ class TableVersionTest {
                 .mapToObj(TableVersionTest::createShard)
                 .toList();
         Manifest manifest = new ShardMerger(WORKER_IDS, shards).mergeShards(CopySets.withoutRacks(WORKER_IDS), 2);
-        return manifest.withSample(Manifest.selectSample(manifest.entries()).stream()
-                .map(key -> new SampledSplit(key, createStatistics(getFirstDay(key.fileId()) + key.indexInFile(), 1)))
+        double rate = FileSample.computeRate(WORKER_COUNT * DAY_COUNT);
+        return manifest.withEntries(manifest.entries().stream()
+                .map(entry -> FileSample.addSample(
+                        entry,
+                        rate,
+                        key -> new SampledSplit(
+                                key, createStatistics(getFirstDay(key.fileId()) + key.indexInFile(), 1))))
                 .toList());
     }
 
@@ -105,7 +114,7 @@ class TableVersionTest {
                 .toList();
         TableColumn column = new TableColumn("day", Type.BIGINT, DAY_COUNT, 8, null, null);
         TableSchema schema = new TableSchema("t", "", List.of(column), (long) DAY_COUNT * ROWS_PER_SPLIT, null);
-        return new Manifest(schema, 1, entries, List.of());
+        return Manifest.of(schema, 1, entries);
     }
 
     private static long getFirstDay(long fileId) {

@@ -64,7 +64,7 @@ public final class CopySets {
             String firstId = workerIds.get((firstIndex + fileIndex) % workerIds.size());
             entries.add(entry.withWorkerIds(selectWorkers(firstId, fileIndex / workerIds.size(), replicaCount)));
         }
-        return new Manifest(manifest.schema(), replicaCount, entries, manifest.sample());
+        return manifest.withReplicaCount(replicaCount).withEntries(entries);
     }
 
     /**

@@ -1,27 +1,36 @@
 package dev.zaffre.storage.manifest;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.parquet.ChunkStatistics;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 
 /**
- * One immutable version of a table, with its files in table order. The block checksums and the statistics of every split
- * are not here, but in the {@link FileIndex} beside each copy.
+ * One immutable version of a table. The block checksums and the statistics of every split are not here, but in the
+ * {@link FileIndex} beside each copy.
  *
  * @param replicaCount the copies that each file is meant to have
- * @param sample the statistics of the splits that {@link #selectSample} returns
+ * @param clusteringKey the columns by which the rows of each file are sorted
+ * @param isModified whether rows were appended or deleted since the table was added or replaced
+ * @param parts the files in table order; consecutive versions share the parts that a change does not touch
  */
-public record Manifest(TableSchema schema, int replicaCount, List<Entry> entries, List<SampledSplit> sample) {
-    public static final int MAX_SAMPLE_SIZE = 8_192;
-
+public record Manifest(
+        TableSchema schema,
+        int replicaCount,
+        List<String> clusteringKey,
+        boolean isModified,
+        List<ManifestPart> parts) {
     /**
      * One file; see {@link DataFile} for its id and name.
      *
      * @param workerIds the workers that the file was assigned to; only their reports say which of them hold it
-     * @param statistics of the whole file, by column name
+     * @param statistics of the whole file, by column name; a column that is absent is NULL in every row
+     * @param requestIds the appends that have rows in the file
+     * @param isParquet whether it is a file of stored format 3, and not a segment file
      */
     public record Entry(
             long fileId,
@@ -29,10 +38,37 @@ public record Manifest(TableSchema schema, int replicaCount, List<Entry> entries
             long size,
             List<String> workerIds,
             List<Integer> splitRowCounts,
-            Map<String, ChunkStatistics> statistics) {
+            Map<String, ChunkStatistics> statistics,
+            FileSample sample,
+            List<String> requestIds,
+            boolean isParquet) {
+        public Entry(
+                long fileId,
+                String name,
+                long size,
+                List<String> workerIds,
+                List<Integer> splitRowCounts,
+                Map<String, ChunkStatistics> statistics) {
+            this(fileId, name, size, workerIds, splitRowCounts, statistics, FileSample.EMPTY, List.of(), false);
+        }
+
+        public long countRows() {
+            return splitRowCounts.stream().mapToLong(Integer::longValue).sum();
+        }
 
         public Entry withWorkerIds(List<String> newWorkerIds) {
-            return new Entry(fileId, name, size, newWorkerIds, splitRowCounts, statistics);
+            return new Entry(
+                    fileId, name, size, newWorkerIds, splitRowCounts, statistics, sample, requestIds, isParquet);
+        }
+
+        public Entry withStatistics(Map<String, ChunkStatistics> newStatistics, FileSample newSample) {
+            return new Entry(
+                    fileId, name, size, workerIds, splitRowCounts, newStatistics, newSample, requestIds, isParquet);
+        }
+
+        public Entry withRequestIds(List<String> newRequestIds) {
+            return new Entry(
+                    fileId, name, size, workerIds, splitRowCounts, statistics, sample, newRequestIds, isParquet);
         }
     }
 
@@ -42,10 +78,15 @@ public record Manifest(TableSchema schema, int replicaCount, List<Entry> entries
     /** The {@code statistics} of one split, by column name. */
     public record SampledSplit(SplitKey key, Map<String, ChunkStatistics> statistics) {}
 
+    /** Returns the manifest of a new table. */
+    public static Manifest of(TableSchema schema, int replicaCount, List<Entry> entries) {
+        return new Manifest(schema, replicaCount, List.of(), false, List.of()).withEntries(entries);
+    }
+
     /** Returns the manifest of a table whose files could not be imported. */
     public static Manifest ofFailure(String tableName, String failure) {
         String version = ContentHash.compute(tableName + '\0' + failure);
-        return new Manifest(new TableSchema(tableName, version, List.of(), 0, null, failure), 1, List.of(), List.of());
+        return of(new TableSchema(tableName, version, List.of(), 0, null, failure), 1, List.of());
     }
 
     /** Returns the version of a table that consists of {@code entries}. */
@@ -53,35 +94,29 @@ public record Manifest(TableSchema schema, int replicaCount, List<Entry> entries
         return ContentHash.compute(entries.stream().map(Entry::fileId).toList().toString());
     }
 
-    /**
-     * Returns one split from each of up to {@link #MAX_SAMPLE_SIZE} equal ranges of the table. Its offset in the range is
-     * random, because a fixed stride could select the same date in every shard.
-     */
-    public static List<SplitKey> selectSample(List<Entry> entries) {
-        long splitCount = entries.stream()
-                .mapToLong(entry -> entry.splitRowCounts().size())
-                .sum();
-        long sampleSize = Math.min(splitCount, MAX_SAMPLE_SIZE);
-        Random random = new Random(splitCount);
-        List<SplitKey> keys = new ArrayList<>();
-        int fileIndex = 0;
-        long firstSplitId = 0;
-        for (long range = 0; range < sampleSize; range++) {
-            long splitId = random.nextLong(range * splitCount / sampleSize, (range + 1) * splitCount / sampleSize);
-            while (splitId
-                    >= firstSplitId + entries.get(fileIndex).splitRowCounts().size()) {
-                firstSplitId += entries.get(fileIndex++).splitRowCounts().size();
-            }
-            keys.add(new SplitKey(entries.get(fileIndex).fileId(), (int) (splitId - firstSplitId)));
-        }
-        return keys;
+    /** Returns those of {@code columns} that have a supported type. */
+    public static List<Column> listStoredColumns(List<TableColumn> columns) {
+        return columns.stream()
+                .filter(column -> column.type() != null)
+                .map(column -> new Column(column.name(), requireNonNull(column.type())))
+                .toList();
     }
 
-    public Manifest withEntries(List<Entry> newEntries) {
-        return new Manifest(schema, replicaCount, newEntries, sample);
+    /** Returns a new list of all files, in table order. */
+    public List<Entry> entries() {
+        return parts.stream().flatMap(part -> part.entries().stream()).toList();
     }
 
-    public Manifest withSample(List<SampledSplit> newSample) {
-        return new Manifest(schema, replicaCount, entries, newSample);
+    public Manifest withEntries(List<Entry> entries) {
+        List<ManifestPart> newParts = ManifestPart.partitionEntries(entries, listStoredColumns(schema.columns()));
+        return new Manifest(schema, replicaCount, clusteringKey, isModified, newParts);
+    }
+
+    public Manifest withReplicaCount(int newReplicaCount) {
+        return new Manifest(schema, newReplicaCount, clusteringKey, isModified, parts);
+    }
+
+    public Manifest withClusteringKey(List<String> newKey) {
+        return new Manifest(schema, replicaCount, newKey, isModified, parts);
     }
 }

@@ -1,10 +1,14 @@
 package dev.zaffre.storage.manifest;
 
+import dev.zaffre.plan.TableSchema;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Stores a manifest as a list of immutable blobs, each named by its {@link ContentHash}. */
+/** Stores a manifest as a list of immutable blobs, each named by its {@link ContentHash}: a header, then the parts. */
 public final class ManifestCodec {
     /** {@code newBlobs} has, by id, at least those of {@code blobIds} that the previous version lacks. */
     public record EncodedManifest(List<String> blobIds, Map<String, byte[]> newBlobs) {}
@@ -14,15 +18,58 @@ public final class ManifestCodec {
         byte[] readBlob(String blobId) throws IOException;
     }
 
+    private record Header(TableSchema schema, int replicaCount, List<String> clusteringKey, boolean isModified) {}
+
     private ManifestCodec() {}
 
     public static EncodedManifest encode(Manifest manifest) throws IOException {
-        byte[] bytes = MetadataCodec.encode(manifest);
-        String blobId = ContentHash.compute(bytes);
-        return new EncodedManifest(List.of(blobId), Map.of(blobId, bytes));
+        Map<String, byte[]> newBlobs = new HashMap<>();
+        List<String> blobIds = new ArrayList<>();
+        blobIds.add(addBlob(
+                new Header(manifest.schema(), manifest.replicaCount(), manifest.clusteringKey(), manifest.isModified()),
+                newBlobs));
+        for (ManifestPart part : manifest.parts()) {
+            blobIds.add(part.blobId() != null ? part.blobId() : addBlob(part, newBlobs));
+        }
+        return new EncodedManifest(List.copyOf(blobIds), newBlobs);
     }
 
     public static Manifest decode(List<String> blobIds, BlobReader reader) throws IOException {
-        return MetadataCodec.decode(reader.readBlob(blobIds.getFirst()), Manifest.class);
+        return decode(blobIds, reader, List.of());
+    }
+
+    /** Reads only the blobs that are not among {@code knownParts}, and shares the others. */
+    public static Manifest decode(List<String> blobIds, BlobReader reader, List<ManifestPart> knownParts)
+            throws IOException {
+        byte[] firstBlob = reader.readBlob(blobIds.getFirst());
+        if (MetadataCodec.isFormat3(firstBlob)) {
+            return MetadataCodec.decode(firstBlob, Format3Manifest.class).toManifest();
+        }
+        Header header = MetadataCodec.decode(firstBlob, Header.class);
+        Map<@Nullable String, ManifestPart> partsByBlobId = new HashMap<>();
+        knownParts.forEach(part -> partsByBlobId.put(part.blobId(), part));
+        List<ManifestPart> parts = new ArrayList<>();
+        for (String blobId : blobIds.subList(1, blobIds.size())) {
+            ManifestPart known = partsByBlobId.get(blobId);
+            parts.add(known != null ? known : readPart(blobId, reader));
+        }
+        return new Manifest(
+                header.schema(),
+                header.replicaCount(),
+                header.clusteringKey(),
+                header.isModified(),
+                List.copyOf(parts));
+    }
+
+    private static ManifestPart readPart(String blobId, BlobReader reader) throws IOException {
+        ManifestPart part = MetadataCodec.decode(reader.readBlob(blobId), ManifestPart.class);
+        return new ManifestPart(part.entries(), part.statistics(), blobId);
+    }
+
+    private static String addBlob(Record value, Map<String, byte[]> blobs) throws IOException {
+        byte[] bytes = MetadataCodec.encode(value);
+        String blobId = ContentHash.compute(bytes);
+        blobs.put(blobId, bytes);
+        return blobId;
     }
 }

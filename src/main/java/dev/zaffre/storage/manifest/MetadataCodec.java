@@ -67,6 +67,10 @@ public final class MetadataCodec {
         }
     }
 
+    static boolean isFormat3(byte[] bytes) {
+        return bytes.length >= HEADER_SIZE && ByteBuffer.wrap(bytes).getInt(CHECKSUM_SIZE) == 3;
+    }
+
     private static ZaffreException createFormatError(Class<?> recordClass, String reason) {
         return new ZaffreException(
                 ErrorCode.INVALID_CONFIGURATION,

@@ -27,6 +27,11 @@ public final class SplitPruner {
         this.listStatistics = listStatistics;
     }
 
+    /** Returns a pruner of splits, files or parts that have {@code statistics}, whose keys are column names. */
+    public static SplitPruner of(List<Map<String, ChunkStatistics>> statistics) {
+        return new SplitPruner(statistics.size(), column -> StatisticsUnion.selectColumn(statistics, column));
+    }
+
     /** Returns the indexes of the candidate splits. */
     public BitSet findCandidates(PlanNode.Scan scan) {
         BitSet candidates = new BitSet(splitCount);

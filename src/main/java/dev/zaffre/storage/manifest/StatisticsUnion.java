@@ -2,17 +2,35 @@ package dev.zaffre.storage.manifest;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the statistics of one column in several splits. */
 public final class StatisticsUnion {
     private StatisticsUnion() {}
+
+    /** Returns, by name, the union for each of {@code columns}. */
+    public static Map<String, ChunkStatistics> computeAll(
+            List<Column> columns, List<Map<String, ChunkStatistics>> statistics) {
+        Map<String, ChunkStatistics> unions = new LinkedHashMap<>();
+        columns.forEach(column -> unions.put(column.name(), compute(column.type(), selectColumn(statistics, column))));
+        return unions;
+    }
+
+    /** Returns the value for {@code column} in each of {@code statistics}, whose keys are column names. */
+    public static List<ChunkStatistics> selectColumn(List<Map<String, ChunkStatistics>> statistics, Column column) {
+        return statistics.stream()
+                .map(columns -> columns.getOrDefault(column.name(), ChunkStatistics.ALL_NULL))
+                .toList();
+    }
 
     /** Returns statistics that hold for each of {@code splits}. A bound is unknown if any split with values lacks it. */
     public static ChunkStatistics compute(Type columnType, List<ChunkStatistics> splits) {

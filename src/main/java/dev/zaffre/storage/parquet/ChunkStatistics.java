@@ -13,6 +13,8 @@ public record ChunkStatistics(
         @Nullable String minimum, @Nullable String maximum, boolean mayHaveNulls, boolean mayHaveValues) {
     public static final ChunkStatistics UNKNOWN = new ChunkStatistics(null, null, true, true);
 
+    public static final ChunkStatistics ALL_NULL = new ChunkStatistics(null, null, true, false);
+
     /** Returns the statistics of a column that has the same value in every row. */
     public static ChunkStatistics ofConstant(Literal bound) {
         return new ChunkStatistics(bound.text(), bound.text(), bound.text() == null, bound.text() != null);

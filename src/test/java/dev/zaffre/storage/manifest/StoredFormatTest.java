@@ -82,7 +82,7 @@ class StoredFormatTest {
         fuzzRecord(
                 directory.readBlob(
                         directory.readCatalog().listBlobIds().iterator().next()),
-                Manifest.class);
+                Format3Manifest.class);
     }
 
     private static void fuzzRecord(byte[] file, Class<? extends Record> recordClass) throws Exception {

@@ -1,0 +1,68 @@
+package dev.zaffre.storage;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.PartIndex;
+import dev.zaffre.storage.manifest.SplitPruner;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+
+/** The splits of a table version, in table order. A large table has millions, so each is created on request. Immutable. */
+final class TableSplits extends AbstractList<Split> implements RandomAccess {
+    private final List<PartIndex> parts;
+    private final SplitPruner partPruner;
+
+    /** For each part, and then the total. */
+    private final int[] firstSplitIds;
+
+    private final long[] firstRows;
+
+    TableSplits(List<PartIndex> parts) {
+        this.parts = parts;
+        partPruner =
+                SplitPruner.of(Lists.transform(parts, part -> part.getPart().statistics()));
+        firstSplitIds = new int[parts.size() + 1];
+        firstRows = new long[parts.size() + 1];
+        for (int index = 0; index < parts.size(); index++) {
+            firstSplitIds[index + 1] =
+                    Math.addExact(firstSplitIds[index], parts.get(index).getSplitCount());
+            firstRows[index + 1] = firstRows[index] + parts.get(index).getRowCount();
+        }
+    }
+
+    @Override
+    public int size() {
+        return firstSplitIds[parts.size()];
+    }
+
+    @Override
+    public Split get(int id) {
+        int partIndex = PartIndex.findRange(firstSplitIds, Objects.checkIndex(id, size()));
+        PartIndex part = parts.get(partIndex);
+        int indexInPart = id - firstSplitIds[partIndex];
+        int entryIndex = part.findEntryIndex(indexInPart);
+        Manifest.Entry entry = part.getPart().entries().get(entryIndex);
+        int indexInFile = indexInPart - part.getFirstSplitIndex(entryIndex);
+        long firstRow = firstRows[partIndex] + part.getFirstRow(entryIndex);
+        for (int index = 0; index < indexInFile; index++) {
+            firstRow += entry.splitRowCounts().get(index);
+        }
+        return new Split(id, entry.fileId(), indexInFile, entry.splitRowCounts().get(indexInFile), firstRow);
+    }
+
+    /** Returns, in their order, the splits that the filter of {@code scan} does not exclude by their statistics. */
+    List<Split> listCandidates(PlanNode.Scan scan) {
+        if (scan.filter() == null) {
+            return this;
+        }
+        List<Split> candidates = new ArrayList<>();
+        partPruner.findCandidates(scan).stream()
+                .forEach(partIndex -> parts.get(partIndex).findCandidateSplits(scan).stream()
+                        .forEach(index -> candidates.add(get(firstSplitIds[partIndex] + index))));
+        return candidates;
+    }
+}
