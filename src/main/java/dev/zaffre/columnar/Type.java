@@ -1,6 +1,6 @@
 package dev.zaffre.columnar;
 
-/** A SQL type. Every type is nullable. {@code precision} and {@code scale} are 0 except for DECIMAL. */
+/** A SQL type. Every type is nullable. {@code precision} and {@code scale} are 0 except for DECIMAL and {@link #UUID}. */
 public record Type(Kind kind, int precision, int scale) {
     public static final int MAX_PRECISION = 38;
     /** The largest precision whose unscaled values use {@link Layout#LONG}. */
@@ -17,6 +17,9 @@ public record Type(Kind kind, int precision, int scale) {
     public static final Type VARBINARY = of(Kind.VARBINARY);
     public static final Type DATE = of(Kind.DATE);
     public static final Type TIMESTAMP = of(Kind.TIMESTAMP);
+
+    /** A VARBINARY of 16 bytes that differs from others only in its casts to and from text. */
+    public static final Type UUID = new Type(Kind.VARBINARY, 16, 0);
 
     /** The type families. */
     public enum Kind {
@@ -69,6 +72,11 @@ public record Type(Kind kind, int precision, int scale) {
 
     public boolean isExactNumeric() {
         return isInteger() || kind == Kind.DECIMAL;
+    }
+
+    /** Returns the name of the type as the target of a cast. */
+    public String getCastName() {
+        return equals(UUID) ? "UUID" : toString();
     }
 
     /** Returns the SQL spelling. */

@@ -107,6 +107,8 @@ public enum ScalarFunction {
     REGEXP_LIKE,
     /** (string, pattern literal, replacement literal, flags literal). */
     REGEXP_REPLACE,
+    /** (string, pattern literal): the first group of the first match, or the match if there is no group; NULL if absent. */
+    REGEXP_EXTRACT,
 
     /** (lower-case field literal such as 'year' or 'dow', DATE or TIMESTAMP); returns BIGINT. */
     EXTRACT,

@@ -92,6 +92,10 @@ class ExpectedValueTest {
                         + " = 'January 3 Q1, SUNDAY    7 1 12 am'",
                 "SELECT regexp_replace(' 日本 a', '^ | $', '', 'g') = '日本 a'",
                 "SELECT to_char(NULL::date, '-') IS NULL",
+                "SELECT count(*) = 1 FROM numbers WHERE lpad(n::text, 32, '0')::uuid IN (x'00000000000000000000000000000017', x'17')",
+                "SELECT count(*) = 1 FROM numbers WHERE lpad(n::text, 32, '0')::uuid::bytea = '00000000-0000-0000-0000-000000000017'",
+                "SELECT UUID '00000000-0000-0000-0000-000000000017'::text::bytea = '00000000-0000-0000-0000-000000000017'",
+                "SELECT DATE '2024-01-01' + floor(n / 2) + ceil(n) * INTERVAL '1 day' = '2024-01-08' FROM numbers WHERE n = 5",
                 "SELECT regexp_replace('éaac', 'a*', '<\\&>', 'g') = '<>é<aa><>c<>'",
                 "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') = to_timestamp(n * 9973)::text)"
                         + " FROM numbers",

@@ -354,6 +354,22 @@ class PlanShapeTest {
                 .isEqualTo(expectedFilter);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "store t LEFT JOIN product p ON p.brand = t.region JOIN sales s ON s.product_id = p.product_id",
+                "product p LEFT JOIN store t ON p.brand = t.region JOIN sales s ON s.store_id = t.store_id",
+                "product p LEFT JOIN store t ON p.brand = t.region JOIN sales s ON s.store_id = coalesce(t.store_id, 0)",
+                "sales WHERE (store_id, channel) NOT IN (SELECT store_id, region FROM store)"
+            })
+    void everyJoinHasAKey(String source) {
+        assertThat(plan("SELECT count(*) FROM " + source).fragments().stream()
+                        .flatMap(fragment -> fragment.listSteps().stream()))
+                .filteredOn(PlanNode.BroadcastJoin.class::isInstance)
+                .isNotEmpty()
+                .noneMatch(join -> ((PlanNode.BroadcastJoin) join).probeKeys().isEmpty());
+    }
+
     @Test
     void filtersAreDerivedFromJoinKeysAndDisjunctions() {
         assertThat(

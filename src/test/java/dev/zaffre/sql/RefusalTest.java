@@ -34,6 +34,9 @@ class RefusalTest {
             SELECT 1 FROM sales WHERE sale_id                    | Expected a value of type BOOLEAN, not BIGINT
             SELECT sum(channel) FROM sales                       | Expected a number, not VARCHAR
             SELECT missing(1)                                    | Unknown function 'missing'
+            SELECT lenght('a')                                   | did you mean 'length'?
+            SELECT stdev(amount) FROM sales                      | did you mean 'stddev'?
+            SELECT x FROM (SELECT 1 AS x, 2 AS x) j              | column 8: Column 'x' is ambiguous
             SELECT upper('a', 'b')                               | does not take 2 arguments
             SELECT 1::decimal(39, 0)                             | Invalid type DECIMAL(39,0)
             SELECT sale_date::int FROM sales                     | Cannot cast DATE to INTEGER

@@ -104,6 +104,7 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
                 new ExtremumEvaluator(
                         call, arguments.stream().map(this::createEvaluator).toList(), memory);
             case CAST -> first.type().equals(call.type()) ? createEvaluator(first) : createKernelCall(call, scratch);
+            case EXTRACT -> createExtraction(call, scratch);
             default -> createKernelCall(call, scratch);
         };
     }
@@ -120,6 +121,15 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
         List<Evaluator> arguments =
                 call.arguments().stream().map(this::createKernelArgument).toList();
         return new KernelEvaluator(Kernels.createKernel(call, memory), arguments, scratch);
+    }
+
+    private Evaluator createExtraction(Call call, ScratchVector scratch) {
+        Expression time = call.arguments().getLast();
+        Evaluator finiteTime = new FiniteTimeEvaluator(createEvaluator(time), new ScratchVector(time.type(), memory));
+        return new KernelEvaluator(
+                Kernels.createKernel(call, memory),
+                List.of(createEvaluator(call.arguments().getFirst()), finiteTime),
+                scratch);
     }
 
     private Evaluator createKernelArgument(Expression argument) {

@@ -42,7 +42,7 @@ record KernelEvaluator(Kernel kernel, List<Evaluator> argumentEvaluators, Scratc
         if (nulls != null && scratch.getType().getLayout() == Layout.STRING) {
             clearNullStrings(invocation);
         }
-        return new Vector(scratch.getType(), invocation.output(), nulls, null);
+        return new Vector(scratch.getType(), invocation.output(), kernel.getResultNulls(invocation), null);
     }
 
     private @Nullable Buffer mergeNulls(@Nullable Buffer left, @Nullable Buffer right, int rowCount) {

@@ -46,27 +46,40 @@ final class Arithmetic {
         return call(ScalarFunction.MULTIPLY, type, integer, unit);
     }
 
-    /** Binds ROUND or TRUNCATE. A constant {@code digitCount} becomes the scale of a decimal result. */
+    /** Binds ROUND or TRUNCATE. A constant {@code digitCount} becomes the scale of an exact result, if its digits fit. */
     static Expression bindRounding(ScalarFunction function, Expression number, Expression digitCount) {
         Type type = number.type();
-        if (type.kind() != Type.Kind.DECIMAL) {
-            Expression operand = type.isInteger() ? number : cast(number, Type.DOUBLE);
-            return call(function, operand.type(), operand, digitCount);
+        if (Types.isApproximate(type)) {
+            return call(function, Type.DOUBLE, cast(number, Type.DOUBLE), digitCount);
         }
+        int integerDigitCount = Types.countIntegerDigits(type) + 1;
         int scale = digitCount instanceof Literal literal && literal.getValue() instanceof Long count
-                ? Math.clamp(count, 0, type.scale())
+                ? Math.clamp(count, 0, Math.max(type.scale(), Type.MAX_PRECISION - integerDigitCount))
                 : type.scale();
-        return call(function, Types.createDecimal(Types.countIntegerDigits(type) + 1, scale), number, digitCount);
+        Type roundedType = Types.createDecimal(integerDigitCount, Math.min(scale, type.scale()));
+        return cast(call(function, roundedType, number, digitCount), Types.createDecimal(integerDigitCount, scale));
     }
 
-    /** Binds FLOOR or CEILING. */
-    static Expression bindIntegerPart(ScalarFunction function, Expression number) {
-        if (Types.isApproximate(number.type())) {
+    /** Binds FLOOR, CEILING or SIGN. The result is never of an integer type, whose division would truncate. */
+    static Expression bindWholeNumber(ScalarFunction function, Expression number) {
+        Type type = number.type();
+        if (Types.isApproximate(type)) {
             return call(function, Type.DOUBLE, cast(number, Type.DOUBLE));
         }
-        return number.type().isInteger()
-                ? number
-                : call(function, Types.createDecimal(Types.countIntegerDigits(number.type()) + 1, 0), number);
+        if (function == ScalarFunction.SIGN) {
+            return call(function, Type.decimal(1, 0), number);
+        }
+        return type.isInteger()
+                ? castToDecimal(number)
+                : call(function, Types.createDecimal(Types.countIntegerDigits(type) + 1, 0), number);
+    }
+
+    /** Converts an exact {@code number} to the narrowest DECIMAL that holds every value of its type. */
+    static Expression castToDecimal(Expression number) {
+        return cast(
+                number,
+                Types.createDecimal(
+                        Types.countIntegerDigits(number.type()), number.type().scale()));
     }
 
     private static Type deriveDecimalType(ScalarFunction operator, Type left, Type right) {
@@ -93,14 +106,26 @@ final class Arithmetic {
             return bindDateArithmetic(operator, right, left);
         }
         boolean subtracts = operator == ScalarFunction.SUBTRACT;
+        if (operator == ScalarFunction.ADD
+                && right instanceof Literal literal
+                && Coercions.isUntyped(literal)
+                && left.type().equals(Type.TIMESTAMP)) {
+            String text = literal.text();
+            return text == null
+                    ? new Literal(Type.TIMESTAMP, null)
+                    : Interval.parse(text).addTo(left);
+        }
         Expression first = Coercions.adapt(left, right.type());
         Expression second = Coercions.adapt(right, subtracts ? first.type() : Type.INTEGER);
         if (first.type().equals(Type.DATE)
-                && second.type().isInteger()
+                && Types.isWholeNumber(second.type())
                 && (subtracts || operator == ScalarFunction.ADD)) {
-            Expression dayCount =
-                    subtracts ? call(ScalarFunction.NEGATE, Type.BIGINT, cast(second, Type.BIGINT)) : second;
-            return call(ScalarFunction.ADD_DAYS, Type.DATE, first, dayCount);
+            Expression dayCount = cast(second, Type.BIGINT);
+            return call(
+                    ScalarFunction.ADD_DAYS,
+                    Type.DATE,
+                    first,
+                    subtracts ? call(ScalarFunction.NEGATE, Type.BIGINT, dayCount) : dayCount);
         }
         if (subtracts && first.type().equals(Type.DATE) && second.type().equals(Type.DATE)) {
             return call(ScalarFunction.TIME_DIFFERENCE, Type.INTEGER, first, second);

@@ -2,6 +2,7 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.coalesce;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
@@ -50,7 +51,8 @@ final class Casts {
         if (digitCount >= TIMESTAMP_SCALE) {
             return timestamp;
         }
-        Expression microseconds = call(ScalarFunction.EXTRACT, Type.BIGINT, toLiteral("microsecond"), timestamp);
+        Expression microseconds =
+                coalesce(call(ScalarFunction.EXTRACT, Type.BIGINT, toLiteral("microsecond"), timestamp), toLiteral(0));
         Expression rounded =
                 Arithmetic.bindRounding(ScalarFunction.ROUND, microseconds, toLiteral(digitCount - TIMESTAMP_SCALE));
         return call(
@@ -73,10 +75,11 @@ final class Casts {
             case "decimal", "numeric", "dec" -> resolveDecimal(target.parameters(), value);
             case "varchar", "text", "string", "char", "character" -> Type.VARCHAR;
             case "varbinary", "bytea", "blob" -> Type.VARBINARY;
+            case "uuid" -> Type.UUID;
             case "date" -> Type.DATE;
             case "timestamp", "datetime" -> Type.TIMESTAMP;
             case "interval" -> throw Interval.createMisuseError();
-            case "time", "timestamptz", "json", "jsonb", "uuid" ->
+            case "time", "timestamptz", "json", "jsonb" ->
                 throw createUnsupportedError("The type " + target.name() + " is not supported");
             default -> throw createInvalidError("Unknown type '" + target.name() + "'");
         };

@@ -1,12 +1,14 @@
 package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.and;
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.or;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.execution.expression.function.Uuids;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
@@ -33,7 +35,8 @@ final class Coercions {
         if (isUntyped(value)) {
             return parseLiteral((Literal) value, type);
         }
-        if (!type.equals(Types.findCommonType(value.type(), type))) {
+        if (!type.equals(Types.findCommonType(value.type(), type))
+                && !(type.isInteger() && Types.isWholeNumber(value.type()))) {
             throw createInvalidError("Expected a value of type " + type + ", not " + value.type());
         }
         return cast(value, type);
@@ -49,7 +52,9 @@ final class Coercions {
             BigDecimal number = new BigDecimal(text);
             Literal decimal = Literal.of(
                     Types.createDecimal(Math.max(0, number.precision() - number.scale()), number.scale()), number);
-            return Objects.requireNonNullElse(Comparisons.convertExactly(decimal, otherType), decimal);
+            return otherType.isInteger()
+                    ? Objects.requireNonNullElse(Comparisons.convertExactly(decimal, otherType), decimal)
+                    : decimal;
         }
         return parseLiteral(literal, otherType);
     }
@@ -61,7 +66,7 @@ final class Coercions {
         if (cast(literal, type) instanceof Literal parsed) {
             return parsed;
         }
-        throw createInvalidError("'" + literal.text() + "' is not a valid " + type);
+        throw createInvalidError("'" + literal.text() + "' is not a valid " + type.getCastName());
     }
 
     /** Returns the type that all of {@code values} convert to. */
@@ -85,19 +90,53 @@ final class Coercions {
     /** Returns two operands that are compatible, as {@link ScalarFunction} defines it. */
     static List<Expression> makeCompatible(Expression left, Expression right) {
         List<Expression> operands = List.of(adapt(left, right.type()), adapt(right, left.type()));
-        return operands.stream().allMatch(operand -> operand.type().isExactNumeric()) ? operands : unify(operands);
+        Type first = operands.getFirst().type();
+        Type second = operands.getLast().type();
+        if (first.equals(second) || (first.isExactNumeric() && second.isExactNumeric())) {
+            return operands;
+        }
+        return Types.isNumeric(first) && Types.isNumeric(second)
+                ? operands.stream().map(operand -> cast(operand, Type.DOUBLE)).toList()
+                : unify(operands);
     }
 
     static Expression compare(ScalarFunction operator, Expression left, Expression right) {
-        return call(operator, Type.BOOLEAN, makeCompatible(left, right));
+        Expression comparison = call(operator, Type.BOOLEAN, makeCompatible(left, right));
+        List<Expression> operands = isUntyped(left) ? List.of(right, left) : List.of(left, right);
+        if (!operands.getFirst().type().equals(Type.VARBINARY) || !isUuidText(operands.getLast())) {
+            return comparison;
+        }
+        // A column without a Parquet annotation may hold either the 16 bytes or the 36 characters.
+        Expression uuidBytes = cast(cast(operands.getLast(), Type.UUID), Type.VARBINARY);
+        List<Expression> comparisons =
+                List.of(comparison, call(operator, Type.BOOLEAN, operands.getFirst(), uuidBytes));
+        return switch (operator) {
+            case EQUAL, IS_NOT_DISTINCT_FROM -> or(comparisons);
+            case NOT_EQUAL -> and(comparisons);
+            default -> comparison;
+        };
+    }
+
+    private static boolean isUuidText(Expression value) {
+        return value instanceof Literal literal
+                && literal.getValue() instanceof String text
+                && Uuids.isCanonicalText(text);
     }
 
     /** Returns {@code value IN (candidates)}. */
     static Expression compareWithList(Expression value, List<Expression> candidates) {
         Set<Expression> literals = new LinkedHashSet<>();
         List<Expression> alternatives = new ArrayList<>();
+        // As in PostgreSQL, several constants convert to their common type with the value, whereas = widens REAL.
+        List<Expression> constants =
+                candidates.stream().filter(Literal.class::isInstance).toList();
+        boolean comparesReals = value.type().equals(Type.REAL)
+                && constants.size() > 1
+                && findCommonType(concatenate(List.of(value), constants)).equals(Type.REAL);
         for (Expression candidate : candidates) {
-            Expression equality = compare(ScalarFunction.EQUAL, value, candidate);
+            Expression operand =
+                    comparesReals && candidate instanceof Literal ? coerce(candidate, Type.REAL) : candidate;
+            Expression equality = compare(ScalarFunction.EQUAL, value, operand);
             List<Literal> values = Comparisons.listEqualValues(equality);
             if (!values.isEmpty() && ((Call) equality).arguments().getFirst().equals(value)) {
                 literals.addAll(values);

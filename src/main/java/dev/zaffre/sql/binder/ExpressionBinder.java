@@ -146,7 +146,7 @@ final class ExpressionBinder {
         suggestParameterTypes(operands, index -> new ParameterTypes(context.columns).deriveType(name, values, index));
         return () -> switch (name) {
             case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
-            case Operation.OUTER_COLUMN -> values.getFirst();
+            case Operation.OUTER_COLUMN, Operation.KEY_COPY -> values.getFirst();
             case Operation.GROUPING_SET_TAG -> TRUE;
             case "now", "current_timestamp", "localtimestamp" -> context.readClock();
             case "current_date" -> cast(context.readClock(), Type.DATE);

@@ -10,6 +10,7 @@ import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.choose;
 import static dev.zaffre.sql.logical.Scalars.coalesce;
+import static dev.zaffre.sql.logical.Scalars.isNull;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
@@ -18,21 +19,28 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
-import java.time.LocalDate;
+import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.TypeName;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** The scalar functions that SQL can call by name. */
 final class Functions {
     private static final int ANY_COUNT = Integer.MAX_VALUE;
-    private static final Literal EPOCH = Literal.of(Type.TIMESTAMP, LocalDate.EPOCH.atStartOfDay());
+    private static final Literal RADIANS_PER_DEGREE = Literal.of(DOUBLE, Math.PI / 180);
     private static final Literal SPACE = toLiteral(" ");
     private static final Literal EMPTY = toLiteral("");
 
@@ -53,12 +61,25 @@ final class Functions {
     static Expression bind(String name, List<Expression> arguments) {
         Definition definition = DEFINITIONS.get(name);
         if (definition == null) {
-            throw createInvalidError("Unknown function '" + name + "'");
+            throw createInvalidError("Unknown function '" + name + "'"
+                    + findNearestName(name)
+                            .map("; did you mean '%s'?"::formatted)
+                            .orElse(""));
         }
         if (arguments.size() < definition.minCount() || arguments.size() > definition.maxCount()) {
             throw createInvalidError("The function " + name + " does not take " + arguments.size() + " arguments");
         }
         return definition.binder().apply(arguments);
+    }
+
+    /** Returns the function with the smallest edit distance from {@code name}, if that is at most half of its length. */
+    private static Optional<String> findNearestName(String name) {
+        ToIntFunction<String> computeDistance =
+                candidate -> LevenshteinDistance.getDefaultInstance().apply(name, candidate);
+        return Stream.concat(DEFINITIONS.keySet().stream(), Operation.AGGREGATE_NAMES.stream())
+                .filter(candidate ->
+                        !candidate.contains(" ") && computeDistance.applyAsInt(candidate) <= name.length() / 2)
+                .min(Comparator.comparingInt(computeDistance).thenComparing(Comparator.naturalOrder()));
     }
 
     /** Returns {@code value} as a DATE or TIMESTAMP, or throws INVALID_SQL if it is neither. */
@@ -70,22 +91,16 @@ final class Functions {
         define("coalesce ifnull", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.COALESCE, arguments));
         define("greatest", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.GREATEST, arguments));
         define("least", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.LEAST, arguments));
-        define("nullif", 2, 2, arguments -> {
-            Expression value =
-                    Coercions.adapt(arguments.getFirst(), arguments.getLast().type());
-            return choose(Operators.bind("=", arguments), new Literal(value.type(), null), value);
-        });
+        define("nullif", 2, 2, Functions::bindNullIf);
     }
 
     private static void defineNumericFunctions() {
         defineOnNumber("abs", number -> call(ScalarFunction.ABS, number.type(), number));
-        defineOnNumber(
-                "sign",
-                number -> call(ScalarFunction.SIGN, number.type().isExactNumeric() ? INTEGER : number.type(), number));
-        defineOnNumber("floor", number -> Arithmetic.bindIntegerPart(ScalarFunction.FLOOR, number));
-        defineOnNumber("ceil ceiling", number -> Arithmetic.bindIntegerPart(ScalarFunction.CEILING, number));
-        defineOnNumber("degrees", number -> scale(number, 180 / Math.PI));
-        defineOnNumber("radians", number -> scale(number, Math.PI / 180));
+        defineOnNumber("sign", number -> Arithmetic.bindWholeNumber(ScalarFunction.SIGN, number));
+        defineOnNumber("floor", number -> Arithmetic.bindWholeNumber(ScalarFunction.FLOOR, number));
+        defineOnNumber("ceil ceiling", number -> Arithmetic.bindWholeNumber(ScalarFunction.CEILING, number));
+        defineOnNumber("degrees", number -> Operators.bind("/", List.of(number, RADIANS_PER_DEGREE)));
+        defineOnNumber("radians", number -> Operators.bind("*", List.of(number, RADIANS_PER_DEGREE)));
         define("round", 1, 2, arguments -> bindRounding(ScalarFunction.ROUND, arguments));
         define("trunc truncate", 1, 2, arguments -> bindRounding(ScalarFunction.TRUNCATE, arguments));
         define("mod", 2, 2, arguments -> Operators.bind("%", arguments));
@@ -116,12 +131,15 @@ final class Functions {
         defineFixed("ends_with", ScalarFunction.ENDS_WITH, BOOLEAN, VARCHAR, VARCHAR);
         defineFixed("ascii", ScalarFunction.ASCII, INTEGER, VARCHAR);
         defineFixed("chr", ScalarFunction.CHR, VARCHAR, BIGINT);
-        define("position", 2, 2, arguments -> bind("strpos", arguments.reversed()));
-        define(
-                "substring substr",
-                2,
-                3,
-                arguments -> callCoerced(ScalarFunction.SUBSTRING, VARCHAR, arguments, VARCHAR, BIGINT, BIGINT));
+        define("position", 2, 2, arguments -> {
+            Type type = chooseStringType(arguments);
+            return callCoerced(ScalarFunction.POSITION, INTEGER, arguments.reversed(), type, type);
+        });
+        define("substr", 2, 3, arguments -> {
+            Type type = chooseStringType(arguments);
+            return callCoerced(ScalarFunction.SUBSTRING, type, arguments, type, BIGINT, BIGINT);
+        });
+        define("substring", 2, 3, Functions::bindSubstring);
         define("lpad", 2, 3, arguments -> bindPadding(ScalarFunction.LEFT_PAD, arguments));
         define("rpad", 2, 3, arguments -> bindPadding(ScalarFunction.RIGHT_PAD, arguments));
         define("ltrim", 1, 2, arguments -> bindTrim(ScalarFunction.LEFT_TRIM, arguments));
@@ -146,12 +164,12 @@ final class Functions {
     }
 
     private static void defineTimeFunctions() {
-        define("extract date_part", 2, 2, Functions::bindExtract);
+        define("extract date_part", 2, 2, TimeFunctions::bindExtract);
         define(
                 "date_trunc",
                 2,
                 2,
-                arguments -> cast(callWithUnit(ScalarFunction.DATE_TRUNC, arguments), Type.TIMESTAMP));
+                arguments -> cast(TimeFunctions.callWithUnit(ScalarFunction.DATE_TRUNC, arguments), Type.TIMESTAMP));
         define(
                 "to_char",
                 2,
@@ -159,65 +177,40 @@ final class Functions {
                 arguments -> TimeFormats.bindFormat(
                         requireTime(arguments.getFirst()),
                         requireConstantText(arguments.getLast(), "The format of to_char")));
-        define("make_date", 3, 3, Functions::bindMakeDate);
-        define(
-                "to_timestamp",
-                1,
-                1,
-                arguments -> call(
-                        ScalarFunction.ADD_MICROSECONDS,
-                        Type.TIMESTAMP,
-                        EPOCH,
-                        cast(Operators.bind("*", List.of(arguments.getFirst(), toLiteral(1_000_000))), BIGINT)));
-        define("date", 1, 1, arguments -> cast(requireTime(arguments.getFirst()), Type.DATE));
+        define("make_date", 3, 3, TimeFunctions::bindMakeDate);
+        define("to_timestamp", 1, 1, arguments -> TimeFunctions.bindEpochSeconds(arguments.getFirst()));
+        define("date", 1, 1, arguments -> Casts.bind(arguments.getFirst(), new TypeName("date", List.of())));
         for (String field : List.of("year", "quarter", "month", "week", "day", "hour", "minute", "second")) {
             define(
                     field,
                     1,
                     1,
-                    arguments -> callWithUnit(ScalarFunction.EXTRACT, List.of(toLiteral(field), arguments.getFirst())));
+                    arguments -> TimeFunctions.callWithUnit(
+                            ScalarFunction.EXTRACT, List.of(toLiteral(field), arguments.getFirst())));
         }
     }
 
-    /** The seconds and milliseconds of a timestamp have a fraction. */
-    private static Expression bindExtract(List<Expression> arguments) {
-        Expression wholeUnits = callWithUnit(ScalarFunction.EXTRACT, arguments);
-        Expression time = requireTime(arguments.getLast());
-        if (time.type().equals(Type.DATE)) {
-            return wholeUnits;
+    /** The result has the type to which PostgreSQL's {@code =} converts the first argument. */
+    private static Expression bindNullIf(List<Expression> arguments) {
+        Expression isEqual = Operators.bind("=", arguments);
+        Type otherType = arguments.getLast().type();
+        Expression value = Coercions.adapt(arguments.getFirst(), otherType);
+        if (value.type().isExactNumeric() && Types.isApproximate(otherType)) {
+            value = cast(value, DOUBLE);
+        } else if (value.type().isInteger() && otherType.kind() == Type.Kind.DECIMAL) {
+            value = Arithmetic.castToDecimal(value);
         }
-        Expression microseconds = call(ScalarFunction.EXTRACT, BIGINT, toLiteral("microsecond"), time);
-        return switch (requireConstantText(arguments.getFirst(), "A date or time field")
-                .toLowerCase(Locale.ROOT)) {
-            case "second", "seconds" -> Arithmetic.shiftPoint(microseconds, Type.decimal(8, 6));
-            case "millisecond", "milliseconds" -> Arithmetic.shiftPoint(microseconds, Type.decimal(8, 3));
-            case "epoch" -> Interval.subtract(time, EPOCH).toSeconds();
-            default -> wholeUnits;
-        };
+        return choose(isEqual, new Literal(value.type(), null), value);
     }
 
-    /** Parses the date from its text, which rejects fields that are out of range. */
-    private static Expression bindMakeDate(List<Expression> arguments) {
-        List<Expression> fields = arguments.stream()
-                .map(field -> cast(Coercions.coerce(field, BIGINT), VARCHAR))
-                .toList();
-        Literal dash = toLiteral("-");
-        return cast(
-                call(ScalarFunction.CONCAT, VARCHAR, fields.get(0), dash, fields.get(1), dash, fields.get(2)),
-                Type.DATE);
-    }
-
-    private static Expression callWithUnit(ScalarFunction function, List<Expression> arguments) {
-        String text = requireConstantText(arguments.getFirst(), "A date or time field");
-        Literal unit = toLiteral(text.toLowerCase(Locale.ROOT));
-        Expression time = requireTime(arguments.getLast());
-        Type type = function == ScalarFunction.EXTRACT ? BIGINT : time.type();
-        // The evaluator knows the fields: it folds the call for a sample value unless it rejects the field.
-        if (!(call(function, type, unit, cast(Literal.of(Type.DATE, LocalDate.EPOCH), time.type()))
-                instanceof Literal)) {
-            throw createInvalidError("Unknown date or time field '" + text + "'");
+    /** Text as the last of two arguments is a regular expression. */
+    private static Expression bindSubstring(List<Expression> arguments) {
+        if (!arguments.stream().map(Expression::type).toList().equals(List.of(VARCHAR, VARCHAR))
+                || isNull(arguments.getLast())) {
+            return bind("substr", arguments);
         }
-        return call(function, type, unit, time);
+        requireConstantText(arguments.getLast(), "The pattern of substring");
+        return callCoerced(ScalarFunction.REGEXP_EXTRACT, VARCHAR, arguments, VARCHAR, VARCHAR);
     }
 
     private static Expression bindRounding(ScalarFunction function, List<Expression> arguments) {
@@ -229,13 +222,15 @@ final class Functions {
         return callCoerced(ScalarFunction.LOGARITHM, DOUBLE, baseAndNumber, DOUBLE, DOUBLE);
     }
 
-    private static Expression scale(Expression number, double factor) {
-        return Operators.bind("*", List.of(number, Literal.of(DOUBLE, factor)));
+    private static Expression measure(ScalarFunction function, List<Expression> arguments) {
+        return callCoerced(function, INTEGER, arguments, chooseStringType(arguments));
     }
 
-    private static Expression measure(ScalarFunction function, List<Expression> arguments) {
-        Type type = arguments.getFirst().type().equals(Type.VARBINARY) ? Type.VARBINARY : VARCHAR;
-        return callCoerced(function, INTEGER, arguments, type);
+    /** Returns the type of the strings of a function that also takes bytes. */
+    private static Type chooseStringType(List<Expression> arguments) {
+        return arguments.stream().anyMatch(argument -> argument.type().kind() == Type.Kind.VARBINARY)
+                ? Type.VARBINARY
+                : VARCHAR;
     }
 
     private static Expression bindPadding(ScalarFunction function, List<Expression> arguments) {
@@ -243,7 +238,8 @@ final class Functions {
     }
 
     private static Expression bindTrim(ScalarFunction function, List<Expression> arguments) {
-        return callCoerced(function, VARCHAR, concatenate(arguments, List.of(SPACE)), VARCHAR, VARCHAR);
+        Type type = arguments.size() == 1 ? VARCHAR : chooseStringType(arguments);
+        return callCoerced(function, type, concatenate(arguments, List.of(SPACE)), type, type);
     }
 
     private static Expression bindRegexReplacement(List<Expression> arguments) {
@@ -266,11 +262,17 @@ final class Functions {
     /** Concatenates the values that are not NULL, each after {@code prefix}. */
     private static Expression joinStrings(Expression prefix, List<Expression> values) {
         List<Expression> parts = values.stream()
-                .map(value ->
-                        prefix.equals(EMPTY) ? cast(value, VARCHAR) : Operators.bind("||", List.of(prefix, value)))
+                .map(Functions::formatValue)
+                .map(text -> prefix.equals(EMPTY) ? text : Operators.bind("||", List.of(prefix, text)))
                 .map(part -> coalesce(part, EMPTY))
                 .toList();
         return parts.size() == 1 ? parts.getFirst() : call(ScalarFunction.CONCAT, VARCHAR, parts);
+    }
+
+    /** Returns PostgreSQL's output form, which differs from a cast only in being {@code t} or {@code f} for a BOOLEAN. */
+    private static Expression formatValue(Expression value) {
+        Expression text = cast(value, VARCHAR);
+        return value.type().equals(BOOLEAN) ? call(ScalarFunction.LEFT, VARCHAR, text, toLiteral(1)) : text;
     }
 
     static String requireConstantText(Expression value, String description) {

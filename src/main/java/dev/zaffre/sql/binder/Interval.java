@@ -11,18 +11,24 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Types;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** An interval, as three BIGINT expressions. It is an operand of date arithmetic, never the value of a column. */
 record Interval(Expression months, Expression days, Expression microseconds) {
-    private static final Pattern FIELD = Pattern.compile(
-            "\\s*([+-]?)\\s*(?:(\\d{1,9}):(\\d\\d)(?::(\\d\\d(?:\\.\\d{1,6})?))?|(\\d{1,18}(?:\\.\\d{1,9})?)\\s*([a-z]*))");
+    private static final Pattern FIELD = Pattern.compile("\\s*(?<sign>[+-]?)\\s*("
+            + "(?<hour>\\d{1,9}):(?<minute>[0-5]?\\d)(:(?<second>\\d\\d?(\\.\\d{1,6})?))?(?![\\d.])"
+            + "|(?<year>\\d{1,9})-(?<month>1[01]|0?\\d)(?!\\S)"
+            + "|(?<count>\\d{1,18}(\\.\\d{1,9})?)(?![\\d.:-])\\s*(?<unit>[a-z]*))");
     private static final long SECOND = 1_000_000;
     private static final long DAY = 86_400 * SECOND;
     private static final int DAYS_PER_MONTH = 30;
@@ -36,22 +42,37 @@ record Interval(Expression months, Expression days, Expression microseconds) {
     /** Parses a text such as {@code 1 year 2 months} or {@code 1 day 02:30:00}. */
     static Interval parse(String text) {
         String normalized = text.strip().toLowerCase(Locale.ROOT);
+        boolean isNegated = normalized.endsWith(" ago");
+        int end = normalized.length() - (isNegated ? " ago".length() : 0);
         Matcher field = FIELD.matcher(normalized);
-        Interval sum = new Interval(toLiteral(0), toLiteral(0), toLiteral(0));
-        int offset = 0;
-        do {
-            if (!field.region(offset, normalized.length()).lookingAt()) {
+        List<MatchResult> fields = new ArrayList<>();
+        for (int offset = 0; offset < end || fields.isEmpty(); offset = field.end()) {
+            if (!field.region(offset, end).lookingAt()) {
                 throw createInvalidError("'" + text + "' is not a valid interval");
             }
-            Interval term = field.group(2) == null
-                    ? createField(new BigDecimal(field.group(5)), field.group(6))
-                    : createField(new BigDecimal(field.group(2)), "hour")
-                            .add(createField(new BigDecimal(field.group(3)), "minute"))
-                            .add(createField(new BigDecimal(Objects.requireNonNullElse(field.group(4), "0")), "s"));
-            sum = sum.add(field.group(1).equals("-") ? term.negate() : term);
-            offset = field.end();
-        } while (offset < normalized.length());
-        return sum;
+            fields.add(field.toMatchResult());
+        }
+        Interval sum = new Interval(toLiteral(0), toLiteral(0), toLiteral(0));
+        // A number without a unit counts seconds at the end, and days before a time.
+        String defaultUnit = "second";
+        for (MatchResult match : fields.reversed()) {
+            Interval term = parseField(match, defaultUnit);
+            sum = sum.add(match.group("sign").equals("-") ? term.negate() : term);
+            defaultUnit = match.group("hour") == null ? "" : "day";
+        }
+        return isNegated ? sum.negate() : sum;
+    }
+
+    private static Interval parseField(MatchResult field, String defaultUnit) {
+        String unit = field.group("unit");
+        if (unit != null) {
+            return createField(new BigDecimal(field.group("count")), unit.isEmpty() ? defaultUnit : unit);
+        }
+        return Stream.of("year", "month", "hour", "minute", "second")
+                .filter(name -> field.group(name) != null)
+                .map(name -> createField(new BigDecimal(field.group(name)), name))
+                .reduce(Interval::add)
+                .orElseThrow();
     }
 
     private static Interval createField(BigDecimal count, String unit) {
@@ -64,9 +85,10 @@ record Interval(Expression months, Expression days, Expression microseconds) {
             case "day", "d" -> create(count, 0, 1, 0);
             case "hour", "hr", "h" -> create(count, 0, 0, 3_600 * SECOND);
             case "minute", "min", "m" -> create(count, 0, 0, 60 * SECOND);
-            case "second", "sec", "s", "" -> create(count, 0, 0, SECOND);
+            case "second", "sec", "s" -> create(count, 0, 0, SECOND);
             case "millisecond", "ms" -> create(count, 0, 0, 1_000);
             case "microsecond", "us" -> create(count, 0, 0, 1);
+            case "" -> throw createInvalidError("The interval field " + count + " has no unit");
             default -> throw createInvalidError("Unknown interval unit '" + unit + "'");
         };
     }
@@ -153,11 +175,11 @@ record Interval(Expression months, Expression days, Expression microseconds) {
 
     Interval multiply(Expression factor) {
         Expression count = Coercions.requireNumber(factor);
-        if (!count.type().isInteger()) {
+        if (!Types.isWholeNumber(count.type())) {
             throw createUnsupportedError("An interval can be multiplied only by an integer, not by " + count.type());
         }
-        UnaryOperator<Expression> scale =
-                field -> isZero(field) ? field : call(ScalarFunction.MULTIPLY, Type.BIGINT, field, count);
+        UnaryOperator<Expression> scale = field ->
+                isZero(field) ? field : call(ScalarFunction.MULTIPLY, Type.BIGINT, field, cast(count, Type.BIGINT));
         return new Interval(scale.apply(months), scale.apply(days), scale.apply(microseconds));
     }
 

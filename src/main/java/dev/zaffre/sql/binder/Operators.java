@@ -138,8 +138,17 @@ final class Operators {
 
     private static Expression bindConcatenation(List<Expression> operands) {
         List<Type> types = operands.stream().map(Expression::type).toList();
-        if (types.stream().allMatch(Type.VARBINARY::equals)) {
-            return call(ScalarFunction.CONCAT, Type.VARBINARY, operands);
+        List<Expression> typedOperands = operands.stream()
+                .filter(operand -> !Coercions.isUntyped(operand))
+                .toList();
+        if (typedOperands.stream().allMatch(operand -> operand.type().kind() == Type.Kind.VARBINARY)
+                && (types.contains(Type.VARBINARY) || !types.contains(Type.VARCHAR))) {
+            return call(
+                    ScalarFunction.CONCAT,
+                    Type.VARBINARY,
+                    operands.stream()
+                            .map(operand -> Coercions.coerce(operand, Type.VARBINARY))
+                            .toList());
         }
         if (!types.contains(Type.VARCHAR)) {
             throw createInvalidError("The operator || requires a string, not " + types);

@@ -15,6 +15,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
@@ -107,7 +108,7 @@ final class SubqueryBinder {
                                 test(ScalarFunction.IS_NULL, key.left()),
                                 testHasRows(lookup, parts.conjuncts(), key.left()),
                                 Scalars.FALSE)
-                        : bindExists(new Filter(query, Scalars.toConjuncts(test(ScalarFunction.IS_NULL, comparison))));
+                        : testIsUnknownForAnyRow(comparison, query);
         return or(List.of(isTrue, and(List.of(isUnknown, NULL_BOOLEAN))));
     }
 
@@ -151,6 +152,32 @@ final class SubqueryBinder {
                             scan.table().lookupKey() == null && Scalars.readsOnly(value, Relations.findOutputs(scan)));
         }
         return Relations.listInputs(relation).stream().flatMap(input -> findStoredScans(input, value));
+    }
+
+    /**
+     * An equality of rows can be NULL only if one of them has a NULL field. Joining on that property compares only such pairs,
+     * instead of all.
+     */
+    private Expression testIsUnknownForAnyRow(Expression comparison, Relation query) {
+        Expression isUnknown = test(ScalarFunction.IS_NULL, comparison);
+        List<Expression> equalities = Expressions.splitConjuncts(comparison);
+        List<JoinKey> keys = JoinKey.list(equalities, Relations.findOutputs(query));
+        if (keys.size() < equalities.size() || !Decorrelator.findFreeIds(query).isEmpty()) {
+            return testAnyRow(query, isUnknown);
+        }
+        Expression leftHasNull = or(keys.stream()
+                .map(key -> test(ScalarFunction.IS_NULL, key.left()))
+                .toList());
+        Expression rightHasNull = or(keys.stream()
+                .map(key -> test(ScalarFunction.IS_NULL, key.right()))
+                .toList());
+        return or(List.of(
+                testAnyRow(query, test(ScalarFunction.EQUAL, leftHasNull, not(rightHasNull)), isUnknown),
+                testAnyRow(query, rightHasNull, test(ScalarFunction.EQUAL, leftHasNull, rightHasNull), isUnknown)));
+    }
+
+    private Expression testAnyRow(Relation query, Expression... conditions) {
+        return bindExists(new Filter(query, Scalars.toConjuncts(and(List.of(conditions)))));
     }
 
     private Expression bindNullAwareMark(JoinKey key, Relation query) {

@@ -107,7 +107,7 @@ final class TimeFormats {
         }
     }
 
-    private static Expression padNumber(Expression number, int minimumWidth) {
+    static Expression padNumber(Expression number, int minimumWidth) {
         Expression digits = cast(number, VARCHAR);
         Expression width = bindFunction("greatest", bindFunction("length", digits), toLiteral(minimumWidth));
         return bindFunction("lpad", digits, width, toLiteral("0"));

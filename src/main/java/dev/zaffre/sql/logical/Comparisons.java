@@ -14,7 +14,9 @@ import static dev.zaffre.sql.logical.Scalars.test;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.execution.expression.function.InfiniteTimes;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -81,6 +83,13 @@ public final class Comparisons {
             Literal converted = convertExactly(literal, left.type());
             return converted == null ? comparison : test(operator, left, converted);
         }
+        if (left instanceof Call call
+                && call.function() == ScalarFunction.CAST
+                && call.type().equals(Type.VARBINARY)
+                && call.arguments().getFirst().type().equals(Type.UUID)
+                && cast(literal, Type.UUID) instanceof Literal uuid) {
+            return test(operator, call.arguments().getFirst(), uuid);
+        }
         Expression unwrapped = left instanceof Call call ? unwrapTimeFunction(operator, call, literal) : null;
         return unwrapped == null ? comparison : unwrapped;
     }
@@ -126,6 +135,8 @@ public final class Comparisons {
             ScalarFunction operator, Expression time, String unit, Literal literal) {
         Period period = PERIODS.get(unit);
         if (period == null
+                || InfiniteTimes.isInfinite(
+                        JavaValues.toLong(literal.type(), requireNonNull(literal.getValue())), literal.type())
                 || !(cast(literal, Type.TIMESTAMP) instanceof Literal instant)
                 || !(cast(call(ScalarFunction.DATE_TRUNC, Type.TIMESTAMP, toLiteral(unit), instant), Type.DATE)
                         instanceof Literal floor)) {

@@ -19,6 +19,11 @@ public final class Types {
         return type.isExactNumeric() || isApproximate(type);
     }
 
+    /** Returns whether {@code type} is an integer type or a DECIMAL of scale 0. */
+    public static boolean isWholeNumber(Type type) {
+        return type.isExactNumeric() && type.scale() == 0;
+    }
+
     public static boolean isTemporal(Type type) {
         return type.kind() == Type.Kind.DATE || type.kind() == Type.Kind.TIMESTAMP;
     }
@@ -68,7 +73,10 @@ public final class Types {
                     Math.max(first.scale(), second.scale()));
         }
         if (isNumeric(first) && isNumeric(second)) {
-            return Type.DOUBLE;
+            return first.equals(Type.DOUBLE) || second.equals(Type.DOUBLE) ? Type.DOUBLE : Type.REAL;
+        }
+        if (first.kind() == Type.Kind.VARBINARY && second.kind() == Type.Kind.VARBINARY) {
+            return Type.VARBINARY;
         }
         return isTemporal(first) && isTemporal(second) ? Type.TIMESTAMP : null;
     }

@@ -7,6 +7,7 @@ import static dev.zaffre.sql.logical.Scalars.test;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
@@ -20,10 +21,12 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A tree of joins, taken apart into the pieces that may be applied to a probe chain in any order. */
@@ -51,6 +54,28 @@ final class JoinGraph {
         this.columns = columns;
         this.isMovable = isMovable;
         add(root);
+    }
+
+    /** Returns whether a chain that starts at the leaf at {@code probeIndex} can join each other leaf on a condition. */
+    boolean reachesAllLeaves(int probeIndex) {
+        List<BitSet> remainingLeaves =
+                leaves.stream().map(Relations::findOutputs).collect(Collectors.toCollection(ArrayList::new));
+        List<BitSet> conjunctColumns =
+                conjuncts.stream().map(Expressions::findColumns).toList();
+        BitSet availableIds = new BitSet();
+        for (List<BitSet> joined = List.of(remainingLeaves.remove(probeIndex)); !joined.isEmpty(); ) {
+            joined.forEach(availableIds::or);
+            for (Step step : steps) {
+                BitSet ids = Relations.unite(availableIds, Relations.findOutputs(step.right()));
+                if (step.conditions().stream().allMatch(condition -> Scalars.readsOnly(condition, ids))) {
+                    availableIds.or(ids);
+                }
+            }
+            BitSet adjacentIds =
+                    conjunctColumns.stream().filter(availableIds::intersects).reduce(new BitSet(), Relations::unite);
+            joined = Relations.extract(remainingLeaves, adjacentIds::intersects);
+        }
+        return remainingLeaves.isEmpty();
     }
 
     private void add(Relation relation) {

@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -117,10 +118,7 @@ final class JoinOrderer {
         List<Step> steps =
                 graph.steps.stream().map(this::orderRightSide).collect(Collectors.toCollection(ArrayList::new));
         List<Expression> conjuncts = graph.conjuncts;
-        int probeIndex = IntStream.range(0, leaves.size())
-                .reduce((best, next) -> prefersProbe(leaves.get(next), leaves.get(best), conjuncts) ? next : best)
-                .orElseThrow();
-        Relation chain = leaves.remove(probeIndex);
+        Relation chain = leaves.remove(chooseProbeIndex(leaves, graph));
         while (true) {
             BitSet availableIds = Relations.findOutputs(chain);
             chain = Relations.filter(
@@ -137,6 +135,22 @@ final class JoinOrderer {
             }
             chain = apply(chain, next);
         }
+    }
+
+    /** Avoids a leaf that is joined only to the right side of an outer join, because its chain would need a cross join. */
+    private int chooseProbeIndex(List<Relation> leaves, JoinGraph graph) {
+        IntBinaryOperator choosePreferred =
+                (best, next) -> prefersProbe(leaves.get(next), leaves.get(best), graph.conjuncts) ? next : best;
+        int preferredIndex =
+                IntStream.range(0, leaves.size()).reduce(choosePreferred).orElseThrow();
+        if (graph.steps.stream().noneMatch(step -> step.kind() == JoinKind.LEFT)
+                || graph.reachesAllLeaves(preferredIndex)) {
+            return preferredIndex;
+        }
+        return IntStream.range(0, leaves.size())
+                .filter(index -> !isLookup(leaves.get(index)) && graph.reachesAllLeaves(index))
+                .reduce(choosePreferred)
+                .orElse(preferredIndex);
     }
 
     private Step orderRightSide(Step step) {

@@ -102,6 +102,28 @@ final class PredicatePushdown {
         };
     }
 
+    /** Narrows the outer joins in an input of an inner join, whose {@code conditions} stay above them. */
+    private static Relation narrowOuterJoins(Relation input, List<Expression> conditions) {
+        return switch (input) {
+            case Filter _ -> Relations.mapInputs(input, source -> narrowOuterJoins(source, conditions));
+            case Extend extend ->
+                new Extend(
+                        narrowOuterJoins(extend.input(), Scalars.substitute(conditions, extend.assignments())),
+                        extend.assignments());
+            case Join join -> {
+                Join narrowed = narrowOuterJoin(join, conditions);
+                yield narrowed.withInputs(
+                        narrowed.kind().preservesRight()
+                                ? narrowed.left()
+                                : narrowOuterJoins(narrowed.left(), conditions),
+                        narrowed.kind() == JoinKind.INNER
+                                ? narrowOuterJoins(narrowed.right(), conditions)
+                                : narrowed.right());
+            }
+            default -> input;
+        };
+    }
+
     /** Drops the NULL-extended rows of an outer join that {@code conjuncts} would reject. */
     private static Join narrowOuterJoin(Join join, List<Expression> conjuncts) {
         if (join.kind() != JoinKind.LEFT && join.kind() != JoinKind.FULL) {
@@ -132,7 +154,11 @@ final class PredicatePushdown {
         List<Expression> onRight = Relations.extract(conditions, conjunct -> readsOnly(conjunct, rightIds));
         onLeft.addAll(ImpliedFilters.restrictDisjunctions(conditions, leftIds));
         onRight.addAll(ImpliedFilters.restrictDisjunctions(conditions, rightIds));
-        return new Join(JoinKind.INNER, push(join.left(), onLeft), push(join.right(), onRight), conditions);
+        return new Join(
+                JoinKind.INNER,
+                push(narrowOuterJoins(join.left(), conditions), onLeft),
+                push(narrowOuterJoins(join.right(), conditions), onRight),
+                conditions);
     }
 
     /** Pushes into a join that emits each left row, or not, depending on its matches. */

@@ -3,19 +3,21 @@ package dev.zaffre.sql.parser;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 
 /** Gives output columns the names that PostgreSQL does. Those may repeat, whereas Calcite needs unique aliases. */
@@ -24,6 +26,7 @@ final class ColumnNames {
     private static final Pattern OPERATOR_NAME = Pattern.compile("and|or|not|in|i?like|(not|is|between) .*|\\W.*");
 
     private final Map<String, String> namesByAlias = new HashMap<>();
+    private final Set<SqlParserPos> referencePositions = new HashSet<>();
 
     /** Returns the name of a normalized select item that has no alias. */
     static String deriveName(SqlNode expression) {
@@ -53,12 +56,34 @@ final class ColumnNames {
         };
     }
 
-    /** Returns an alias for {@code name} that is not in {@code usedAliases}, and adds it to them. */
-    String createAlias(String name, Set<String> usedAliases) {
+    /** Returns the aliases of the items of {@code select}, as {@link #createAlias} takes them. */
+    static Set<String> collectAliases(SqlSelect select) {
+        return select.getSelectList().stream()
+                .map(item -> String.valueOf(SqlValidatorUtil.alias(item)).toLowerCase(Locale.ROOT))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Returns an alias for {@code nameOrAlias} that is not in {@code usedAliases}, and adds it to them. */
+    String createAlias(String nameOrAlias, Set<String> usedAliases) {
+        String name = getOriginalName(nameOrAlias);
         String alias = usedAliases.contains(name.toLowerCase(Locale.ROOT)) ? name + "\n" + usedAliases.size() : name;
         usedAliases.add(alias.toLowerCase(Locale.ROOT));
         namesByAlias.put(alias, name);
         return alias;
+    }
+
+    /** Returns the name for which {@code alias} was created, or {@code alias} if it is the name of a table's column. */
+    String getOriginalName(String alias) {
+        return namesByAlias.getOrDefault(alias, alias);
+    }
+
+    void recordReference(SqlIdentifier column) {
+        referencePositions.add(column.getParserPosition());
+    }
+
+    /** Returns whether {@code column} is a name in the query's text, rather than part of the expansion of a star. */
+    boolean isReference(SqlIdentifier column) {
+        return referencePositions.contains(column.getParserPosition());
     }
 
     /** Returns the names of the output columns of a validated query. */
@@ -78,12 +103,8 @@ final class ColumnNames {
 
     private String getName(SqlNode item) {
         String alias = requireNonNull(SqlValidatorUtil.alias(item));
-        // The expansion of a star numbers repeated names.
-        if (!namesByAlias.containsKey(alias) && SqlUtil.stripAs(item) instanceof SqlIdentifier column) {
-            alias = column.names.getLast();
-        }
         return alias.startsWith("EXPR$")
                 ? "column" + (Integer.parseInt(alias.substring("EXPR$".length())) + 1)
-                : namesByAlias.getOrDefault(alias, alias);
+                : getOriginalName(alias);
     }
 }

@@ -27,7 +27,7 @@ final class DialectRewriter {
     private static final Set<String> OPERATORS =
             Set.of("and or not is in like ilike between + - * / % || ~ :: = <> != < <= > >=".split(" "));
     private static final Set<String> LITERAL_TYPES =
-            Set.of("date", "time", "timestamp", "timestamptz", "decimal", "numeric");
+            Set.of("date", "time", "timestamp", "timestamptz", "decimal", "numeric", "uuid");
     private static final Pattern INTERVAL_UNIT =
             Pattern.compile("(year|quarter|month|week|day|hour|minute|second|millisecond|microsecond)s?");
 
@@ -220,7 +220,11 @@ final class DialectRewriter {
         if (value.kind() != Token.Kind.STRING && !(value.kind() == Token.Kind.NUMBER && hasUnit)) {
             return false;
         }
-        String text = hasUnit ? value.text() + " " + peek(1).text() : value.text();
+        // As in PostgreSQL, one of these units after the literal drops the fraction.
+        String count = hasUnit && peek(1).isAnyOf("year", "month", "day", "hour", "minute")
+                ? value.text().replaceFirst("\\.\\d*$", "")
+                : value.text();
+        String text = hasUnit ? count + " " + peek(1).text() : count;
         index += hasUnit ? 2 : 1;
         if (hasUnit && peek(0).is("(") && peek(2).is(")")) {
             // The precision of the leading field, as in INTERVAL '90' DAY (3), has no effect.

@@ -29,13 +29,15 @@ final class ExpressionNormalizer {
     private static final int MAX_NODE_COUNT = 500_000;
 
     private final RewrittenSql source;
+    private final ColumnNames columnNames;
     private final UnaryOperator<SqlNode> queryNormalizer;
     private final Map<Operation, OpaqueFunction> constants = new HashMap<>();
     private int depth;
     private int nodeCount;
 
-    ExpressionNormalizer(RewrittenSql source, UnaryOperator<SqlNode> queryNormalizer) {
+    ExpressionNormalizer(RewrittenSql source, ColumnNames columnNames, UnaryOperator<SqlNode> queryNormalizer) {
         this.source = source;
+        this.columnNames = columnNames;
         this.queryNormalizer = queryNormalizer;
     }
 
@@ -46,7 +48,11 @@ final class ExpressionNormalizer {
 
     SqlNode normalize(SqlNode node) {
         return descend(node, () -> switch (node) {
-            case SqlIdentifier identifier when !identifier.isStar() -> identifier;
+            case SqlIdentifier identifier
+            when !identifier.isStar() -> {
+                columnNames.recordReference(identifier);
+                yield identifier;
+            }
             case SqlLiteral literal -> normalizeLiteral(literal);
             case SqlCall query
             when query.isA(SqlKind.QUERY) ->
@@ -150,7 +156,7 @@ final class ExpressionNormalizer {
     }
 
     private SqlNode normalizeFunction(String name, SqlCall call) {
-        if (!OpaqueAggregate.NAMES.contains(name)) {
+        if (!Operation.AGGREGATE_NAMES.contains(name)) {
             if (call.getFunctionQuantifier() != null) {
                 throw source.getPosition(call)
                         .createError(ErrorCode.UNSUPPORTED, "The aggregate function " + name + " is not supported");

@@ -1,16 +1,28 @@
 package dev.zaffre.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.apache.calcite.util.Litmus;
 
 /**
  * Expands ROLLUP, CUBE and GROUPING SETS into one list of grouping sets. Calcite drops some repeated sets and moves others to
@@ -52,6 +64,54 @@ final class GroupingSets {
                             : SqlStdOperatorTable.ROW.createCall(position, taggedKeys));
         }
         return new SqlNodeList(List.of(SqlStdOperatorTable.GROUPING_SETS.createCall(position, taggedSets)), position);
+    }
+
+    /**
+     * Makes equal select items separate keys if the grouping sets denote several of them, as in {@code SELECT k AS a, k AS b
+     * ... GROUP BY CUBE (a, b)}. A key that is neither an ordinal nor an alias denotes the first item that it equals.
+     */
+    static void separateEqualItems(
+            SqlSelect select, UnaryOperator<SqlNode> qualifier, Predicate<SqlIdentifier> isInputColumn) {
+        List<List<SqlNode>> sets = listSets(requireNonNull(select.getGroup()));
+        if (sets.size() == 1) {
+            return;
+        }
+        SqlNodeList items = select.getSelectList();
+        List<SqlNode> values = items.stream()
+                .map(item -> qualifier.apply(SqlUtil.stripAs(item)))
+                .toList();
+        ToIntFunction<SqlNode> findItemIndex = key -> switch (key) {
+            case SqlNumericLiteral ordinal -> ordinal.intValue(true) - 1;
+            case SqlIdentifier name
+            when name.isSimple() && !isInputColumn.test(name) ->
+                Iterables.indexOf(items, item -> name.getSimple().equalsIgnoreCase(SqlValidatorUtil.alias(item)));
+            default -> findIndex(values, qualifier.apply(key));
+        };
+        int[] itemIndexes = sets.stream()
+                .flatMap(List::stream)
+                .distinct()
+                .mapToInt(findItemIndex)
+                .filter(index -> index >= 0 && index < items.size())
+                .distinct()
+                .sorted()
+                .toArray();
+        List<SqlNode> earlierKeys = new ArrayList<>();
+        for (int index : itemIndexes) {
+            SqlNode item = items.get(index);
+            if (findIndex(earlierKeys, values.get(index)) >= 0) {
+                OpaqueFunction copy = new OpaqueFunction(
+                        Operation.KEY_COPY + index,
+                        new Operation.Named(Operation.KEY_COPY, RewrittenSql.getLineNumber(item)));
+                items.set(
+                        index,
+                        NameValidator.mapAliased(item, value -> copy.createCall(item.getParserPosition(), value)));
+            }
+            earlierKeys.add(values.get(index));
+        }
+    }
+
+    private static int findIndex(List<SqlNode> candidates, SqlNode expression) {
+        return Iterables.indexOf(candidates, candidate -> expression.equalsDeep(candidate, Litmus.IGNORE));
     }
 
     private static List<List<SqlNode>> listSets(SqlNode keys) {

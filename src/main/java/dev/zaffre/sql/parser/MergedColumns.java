@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
@@ -29,11 +27,13 @@ final class MergedColumns {
 
     private final SqlValidator validator;
     private final RewrittenSql source;
+    private final ColumnNames columnNames;
     private final List<FromColumn> columns;
 
-    private MergedColumns(SqlValidator validator, RewrittenSql source, SqlNode from) {
+    private MergedColumns(SqlValidator validator, RewrittenSql source, ColumnNames columnNames, SqlNode from) {
         this.validator = validator;
         this.source = source;
+        this.columnNames = columnNames;
         this.columns = rewriteFrom(from);
     }
 
@@ -41,7 +41,7 @@ final class MergedColumns {
     static void rewrite(SqlSelect select, SqlValidator validator, RewrittenSql source, ColumnNames columnNames) {
         SqlNode from = select.getFrom();
         if (from != null && mergesColumns(from)) {
-            new MergedColumns(validator, source, from).rewriteClauses(select, columnNames);
+            new MergedColumns(validator, source, columnNames, from).rewriteClauses(select);
         }
     }
 
@@ -53,11 +53,8 @@ final class MergedColumns {
                         || mergesColumns(join.getRight()));
     }
 
-    private void rewriteClauses(SqlSelect select, ColumnNames columnNames) {
-        Set<String> aliases = new HashSet<>();
-        select.getSelectList()
-                .forEach(item ->
-                        aliases.add(String.valueOf(SqlValidatorUtil.alias(item)).toLowerCase(Locale.ROOT)));
+    private void rewriteClauses(SqlSelect select) {
+        Set<String> aliases = ColumnNames.collectAliases(select);
         List<SqlNode> items = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
             if (!(item instanceof SqlIdentifier star) || star.names.size() > 1) {
@@ -90,7 +87,9 @@ final class MergedColumns {
             String table = requireNonNull(SqlValidatorUtil.alias(from));
             return requireNonNull(validator.getNamespace(from)).getRowType().getFieldNames().stream()
                     .map(name -> new FromColumn(
-                            name, new SqlIdentifier(List.of(table, name), from.getParserPosition()), false))
+                            columnNames.getOriginalName(name),
+                            new SqlIdentifier(List.of(table, name), from.getParserPosition()),
+                            false))
                     .toList();
         }
         List<FromColumn> left = new ArrayList<>(rewriteFrom(join.getLeft()));

@@ -3,6 +3,8 @@ package dev.zaffre.sql.parser;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -13,7 +15,6 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
@@ -25,7 +26,10 @@ import org.apache.calcite.sql.validate.SqlAbstractConformance;
 import org.apache.calcite.sql.validate.SqlConformance;
 import org.apache.calcite.sql.validate.SqlNameMatcher;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +55,7 @@ final class NameValidator extends SqlValidatorImpl {
     };
 
     private static final int MAX_COLUMN_COUNT = 2_048;
+    private static final Set<SqlKind> DIRECTIONS = Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST);
     private static final Config CONFIG = Config.DEFAULT
             .withConformance(CONFORMANCE)
             .withIdentifierExpansion(true)
@@ -69,16 +74,46 @@ final class NameValidator extends SqlValidatorImpl {
     @Override
     protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
         MergedColumns.rewrite(select, this, source, columnNames);
+        expandStars(select);
         super.validateSelect(select, targetRowType);
+    }
+
+    @Override
+    public RelDataType deriveType(SqlValidatorScope scope, SqlNode expression) {
+        RelDataType type = super.deriveType(scope, expression);
+        if (expression instanceof SqlIdentifier column) {
+            refuseAmbiguousColumn(column, scope);
+        }
+        return type;
+    }
+
+    /** Calcite sees unique aliases, so it would resolve a repeated name of a derived table to the first column. */
+    private void refuseAmbiguousColumn(SqlIdentifier column, SqlValidatorScope scope) {
+        SqlValidatorNamespace table = columnNames.isReference(column) ? scope.fullyQualify(column).namespace : null;
+        if (table != null
+                && table.getRowType().getFieldNames().stream()
+                                .filter(alias -> isAliasOf(column, alias))
+                                .count()
+                        > 1) {
+            throw createAmbiguityError(column);
+        }
+    }
+
+    private boolean isAliasOf(SqlIdentifier name, String alias) {
+        return name.names.getLast().equalsIgnoreCase(columnNames.getOriginalName(alias));
+    }
+
+    private ZaffreException createAmbiguityError(SqlIdentifier name) {
+        return source.getPosition(name)
+                .createError(ErrorCode.INVALID_SQL, "Column '" + name.names.getLast() + "' is ambiguous");
     }
 
     @Override
     protected void validateGroupClause(SqlSelect select) {
         SqlNodeList keys = select.getGroup();
         if (keys != null) {
-            if (keys.stream().anyMatch(key -> key instanceof SqlLiteral || key.getKind() == SqlKind.GROUPING_SETS)) {
-                expandStars(select);
-            }
+            SelectScope scope = requireNonNull(getRawSelectScope(select));
+            GroupingSets.separateEqualItems(select, item -> expand(item, scope), name -> isInputColumn(name, scope));
             select.setGroupBy(QueryNormalizer.mapList(keys, key -> resolveNames(key, select)));
         }
         super.validateGroupClause(select);
@@ -116,21 +151,33 @@ final class NameValidator extends SqlValidatorImpl {
     protected void validateOrderList(SqlSelect select) {
         SqlNodeList keys = select.getOrderList();
         if (keys != null) {
+            for (SqlNode key : keys) {
+                if (stripDirection(key) instanceof SqlIdentifier name && name.isSimple()) {
+                    refuseAmbiguousAlias(name, select);
+                }
+            }
             select.setOrderBy(QueryNormalizer.mapList(
                     keys, key -> mapInputOrderKey(key, select, input -> resolveNames(input, select))));
         }
         super.validateOrderList(select);
     }
 
+    private static SqlNode stripDirection(SqlNode key) {
+        return key instanceof SqlCall direction && key.isA(DIRECTIONS) ? stripDirection(direction.operand(0)) : key;
+    }
+
     /** Applies {@code mapper} to the expression of an ORDER BY item, unless that is the name of an output column. */
     static SqlNode mapInputOrderKey(SqlNode key, SqlSelect select, UnaryOperator<SqlNode> mapper) {
-        if (key instanceof SqlCall direction
-                && key.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
+        if (key instanceof SqlCall direction && key.isA(DIRECTIONS)) {
             return direction
                     .getOperator()
                     .createCall(key.getParserPosition(), mapInputOrderKey(direction.operand(0), select, mapper));
         }
-        return key instanceof SqlIdentifier name && name.isSimple() && findAliasedItem(name, select) != null
+        return key instanceof SqlIdentifier name
+                        && name.isSimple()
+                        && select.getSelectList().stream()
+                                .map(SqlValidatorUtil::alias)
+                                .anyMatch(name.getSimple()::equalsIgnoreCase)
                 ? key
                 : mapper.apply(key);
     }
@@ -165,9 +212,15 @@ final class NameValidator extends SqlValidatorImpl {
     /** Qualifies the input columns in {@code expression}, and replaces other names with the select items they denote. */
     private SqlNode resolveNames(SqlNode expression, SqlSelect select) {
         SelectScope scope = requireNonNull(getRawSelectScope(select));
-        return mapSimpleNames(expression, name -> {
-            SqlNode item = isInputColumn(name, scope) ? null : findAliasedItem(name, select);
-            return expand(item == null ? name : item, scope);
+        return mapNames(expression, name -> {
+            List<SqlNode> items =
+                    !name.isSimple() || isInputColumn(name, scope) ? List.of() : listAliasedItems(name, select);
+            if (items.isEmpty()) {
+                refuseAmbiguousColumn(name, scope);
+                return expand(name, scope);
+            }
+            refuseAmbiguousAlias(name, select);
+            return expand(items.getFirst(), scope);
         });
     }
 
@@ -210,13 +263,20 @@ final class NameValidator extends SqlValidatorImpl {
                 : Stream.of(expression);
     }
 
-    /** Lets the ordinals of GROUP BY count the columns of stars. */
+    /** Gives each column of a star an alias. Calcite would append a digit to repeated names, which makes new names. */
     private void expandStars(SqlSelect select) {
-        List<SqlNode> items = select.getSelectList().stream()
-                .flatMap(item -> item instanceof SqlIdentifier
-                        ? expandStar(SqlNodeList.of(item), select, false).stream()
-                        : Stream.of(item))
-                .toList();
+        Set<String> aliases = ColumnNames.collectAliases(select);
+        List<SqlNode> items = new ArrayList<>();
+        for (SqlNode item : select.getSelectList()) {
+            if (!(item instanceof SqlIdentifier)) {
+                items.add(item);
+                continue;
+            }
+            for (SqlNode expanded : expandStar(SqlNodeList.of(item), select, false)) {
+                SqlIdentifier column = (SqlIdentifier) SqlUtil.stripAs(expanded);
+                items.add(SqlValidatorUtil.addAlias(column, columnNames.createAlias(column.names.getLast(), aliases)));
+            }
+        }
         select.setSelectList(new SqlNodeList(items, select.getSelectList().getParserPosition()));
     }
 
@@ -226,11 +286,21 @@ final class NameValidator extends SqlValidatorImpl {
                 .anyMatch(table -> matcher.field(table.getRowType(), name.getSimple()) != null);
     }
 
-    private static @Nullable SqlNode findAliasedItem(SqlIdentifier name, SqlSelect select) {
+    private List<SqlNode> listAliasedItems(SqlIdentifier name, SqlSelect select) {
         return select.getSelectList().stream()
-                .filter(item -> name.getSimple().equalsIgnoreCase(SqlValidatorUtil.alias(item)))
+                .filter(item -> isAliasOf(name, requireNonNull(SqlValidatorUtil.alias(item))))
                 .map(item -> requireNonNull(SqlUtil.stripAs(item)))
-                .findFirst()
-                .orElse(null);
+                .toList();
+    }
+
+    /** Select items may share the alias {@code name} if their expressions are equal. */
+    private void refuseAmbiguousAlias(SqlIdentifier name, SqlSelect select) {
+        SelectScope scope = requireNonNull(getRawSelectScope(select));
+        List<SqlNode> items = listAliasedItems(name, select);
+        if (items.stream()
+                .skip(1)
+                .anyMatch(item -> !expand(item, scope).equalsDeep(expand(items.getFirst(), scope), Litmus.IGNORE))) {
+            throw createAmbiguityError(name);
+        }
     }
 }

@@ -1,6 +1,5 @@
 package dev.zaffre.sql.parser;
 
-import java.util.Set;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlCall;
@@ -13,9 +12,6 @@ import org.apache.calcite.util.Optionality;
 
 /** An aggregate function that Calcite only knows to be one. See {@link OpaqueFunction}. */
 final class OpaqueAggregate extends SqlAggFunction {
-    static final Set<String> NAMES = Set.of(("count sum min max avg any_value bool_and bool_or every grouping"
-                    + " stddev stddev_samp stddev_pop variance var_samp var_pop")
-            .split(" "));
 
     private final Operation.Named operation;
 

@@ -2,6 +2,7 @@ package dev.zaffre.sql.parser;
 
 import dev.zaffre.plan.Expression.Literal;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.sql.SqlOperator;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,13 @@ public sealed interface Operation {
 
     /** The name of a group key that only makes a grouping set unique. It has no value. */
     String GROUPING_SET_TAG = "?tag";
+
+    /** The name of the identity function around a group key that would otherwise equal another. */
+    String KEY_COPY = "?copy";
+
+    Set<String> AGGREGATE_NAMES = Set.of(("count sum min max avg any_value bool_and bool_or every grouping"
+                    + " stddev stddev_samp stddev_pop variance var_samp var_pop")
+            .split(" "));
 
     /** A literal whose value is in the token at {@code lineNumber}. */
     record Placeholder(int lineNumber) implements Operation {}

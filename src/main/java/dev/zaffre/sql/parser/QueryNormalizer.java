@@ -35,7 +35,7 @@ final class QueryNormalizer {
     QueryNormalizer(RewrittenSql source, ColumnNames columnNames) {
         this.source = source;
         this.columnNames = columnNames;
-        this.expressions = new ExpressionNormalizer(source, this::normalize);
+        this.expressions = new ExpressionNormalizer(source, columnNames, this::normalize);
     }
 
     /** Normalizes a query or an item of FROM. */

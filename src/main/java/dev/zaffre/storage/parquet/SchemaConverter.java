@@ -162,6 +162,9 @@ final class SchemaConverter {
         if (logical.isSetFLOAT16()) {
             return new Mapping(Type.REAL, Format.FLOAT16);
         }
+        if (logical.isSetUUID()) {
+            return new Mapping(Type.UUID, Format.BYTES);
+        }
         boolean isText = logical.isSetSTRING()
                 || logical.isSetENUM()
                 || logical.isSetJSON()

@@ -56,7 +56,7 @@ final class Calendar {
     }
 
     static long checkDate(long day) {
-        if (day != (int) day) {
+        if (day != (int) day || InfiniteTimes.isInfinite(day, Type.DATE)) {
             throw createRangeError(day, Type.DATE);
         }
         return day;
@@ -66,7 +66,7 @@ final class Calendar {
         long dayMicros = day * MICROS_PER_DAY;
         long high = Math.multiplyHigh(day, MICROS_PER_DAY) + Int128.getCarry(dayMicros, timeMicros);
         long timestamp = dayMicros + timeMicros;
-        if (high != timestamp >> 63) {
+        if (high != timestamp >> 63 || InfiniteTimes.isInfinite(timestamp, Type.TIMESTAMP)) {
             throw createRangeError(day, Type.TIMESTAMP);
         }
         return timestamp;

@@ -41,6 +41,8 @@ final class Casts {
             return Casts::convertDateToTimestamp;
         } else if (source.kind() == Kind.TIMESTAMP && target.kind() == Kind.DATE) {
             return Casts::convertTimestampToDate;
+        } else if (source.kind() == Kind.VARBINARY && target.kind() == Kind.VARBINARY) {
+            return invocation -> convertBinary(invocation, target.equals(Type.UUID));
         }
         throw new ZaffreException(ErrorCode.INVALID_SQL, "Cannot cast " + source + " to " + target);
     }
@@ -52,7 +54,7 @@ final class Casts {
             if (!invocation.isNull(row)) {
                 String text = source.kind() == Kind.DECIMAL
                         ? number.loadDecimal(values, row, source.scale()).toPlainString()
-                        : ValueFormatter.format(values, row);
+                        : ValueFormatter.format(values, row, source);
                 invocation.setString(row, text.getBytes(UTF_8));
             }
         }
@@ -127,12 +129,31 @@ final class Casts {
         Buffer days = invocation.getArgument(0).values();
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (!invocation.isNull(row)) {
-                invocation.output().setLong(row, Calendar.toTimestamp(days.getLong(row), 0));
+                long day = days.getLong(row);
+                invocation
+                        .output()
+                        .setLong(
+                                row,
+                                InfiniteTimes.isInfinite(day, Type.DATE)
+                                        ? Long.signum(day) * InfiniteTimes.getInfinity(Type.TIMESTAMP)
+                                        : Calendar.toTimestamp(day, 0));
             }
         }
     }
 
     private static void convertTimestampToDate(Invocation invocation) {
-        TimeFieldKernel.numberDays(invocation.getArgument(0).values(), invocation.rowCount(), invocation.output());
+        Buffer timestamps = invocation.getArgument(0).values();
+        TimeFieldKernel.numberDays(timestamps, invocation.rowCount(), invocation.output());
+        InfiniteTimes.copyInfinities(timestamps, Type.TIMESTAMP, invocation);
+    }
+
+    private static void convertBinary(Invocation invocation, boolean isUuid) {
+        Vector values = invocation.getArgument(0);
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (isUuid && !invocation.isNull(row)) {
+                Uuids.checkLength(values.getStringLength(row));
+            }
+            invocation.setString(row, values.getStringAddress(row), values.getStringLength(row));
+        }
     }
 }

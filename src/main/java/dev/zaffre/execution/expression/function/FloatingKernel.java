@@ -104,7 +104,7 @@ final class FloatingKernel implements Kernel {
             case SIGN -> Double.isNaN(left) ? 0 : Math.signum(left) + 0.0;
             case FLOOR -> Math.floor(left);
             case CEILING -> Math.ceil(left);
-            case POWER -> left == 1 || (left == -1 && Double.isInfinite(right)) ? 1 : Math.pow(left, right);
+            case POWER -> computePower(left, right);
             case SQRT -> Math.sqrt(left);
             case CBRT -> Math.cbrt(left);
             case EXP -> Math.exp(left);
@@ -120,6 +120,14 @@ final class FloatingKernel implements Kernel {
             case ATAN2 -> Math.atan2(left, right);
             default -> throw new IllegalStateException("Unexpected function " + function);
         };
+    }
+
+    /** IEEE 754 defines the cases of 1 that Java leaves undefined, and PostgreSQL refuses every root of a negative base. */
+    private static double computePower(double base, double exponent) {
+        if (base == 1 || (base == -1 && Double.isInfinite(exponent))) {
+            return 1;
+        }
+        return base < 0 && Math.rint(exponent) != exponent ? Double.NaN : Math.pow(base, exponent);
     }
 
     /** The result for an integer power of {@code base} is exact, which the quotient of two rounded logarithms is not. */
@@ -166,7 +174,11 @@ final class FloatingKernel implements Kernel {
         if (right == 0 && (function == ScalarFunction.DIVIDE || function == ScalarFunction.MODULO)) {
             throw ExactDivisionKernel.createDivisionByZeroError();
         }
-        boolean isOutsideDomain = argumentCount == 1 && Double.isNaN(value);
+        boolean isOutsideDomain = switch (function) {
+            case LOGARITHM -> left <= 0 || right <= 0;
+            case POWER -> left == 0 || Double.isNaN(value);
+            default -> argumentCount == 1 && Double.isNaN(value);
+        };
         if (isOutsideDomain || (Double.isFinite(left) && Double.isFinite(right))) {
             throw new ZaffreException(
                     ErrorCode.ARITHMETIC_ERROR,

@@ -30,6 +30,7 @@ public final class Kernels {
                 new FloatingKernel(call);
             case LIKE -> new LikeKernel(call, memory);
             case REGEXP_LIKE -> new RegexKernel(getLiteralText(call, 1));
+            case REGEXP_EXTRACT -> new RegexExtractKernel(getLiteralText(call, 1));
             case REGEXP_REPLACE -> new RegexReplaceKernel(call);
             case LENGTH, OCTET_LENGTH, POSITION, STARTS_WITH, ENDS_WITH, ASCII -> new StringMeasureKernel(call);
             case SUBSTRING, LEFT, RIGHT, LEFT_TRIM, RIGHT_TRIM, SPLIT_PART -> new StringSliceKernel(call);

@@ -10,7 +10,6 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.HexFormat;
@@ -26,11 +25,13 @@ final class ParseKernel implements Kernel {
             Pattern.compile("[+-]?(\\d{1,1000}(\\.\\d{0,1000})?|\\.\\d{1,1000})([eE][+-]?\\d{1,4})?");
     private static final Pattern DATE_TIME = Pattern.compile(
             "(?<year>\\d{4,7})[-/]?(?<month>(?<=[-/])\\d|\\d\\d)[-/]?(?<day>(?<=[-/])\\d|\\d\\d)"
-                    + "((T| +)(?<hour>\\d\\d?):(?<minute>\\d\\d?)(:(?<second>\\d\\d?(\\.\\d{0,30})?))?"
-                    + " *(Z|UTC|[+-]\\d\\d?(:?\\d\\d)?)?)?(?<era> +BC)?",
+                    + "((T| +)(?<hour>\\d\\d?):(?<minute>\\d\\d?)(:(?<second>\\d\\d?)(?<fraction>\\.\\d{0,30})?)?"
+                    + " *(Z|UTC|GMT|(?<offsetSign>[+-])(?<offsetHour>\\d\\d?)"
+                    + "(:?(?<offsetMinute>[0-5]\\d)(:(?<offsetSecond>[0-5]\\d))?)?)?)?(?<era> +BC)?",
             Pattern.CASE_INSENSITIVE);
     private static final Pattern BYTE_ESCAPE = Pattern.compile("\\\\(\\\\|[0-3][0-7][0-7])?");
     private static final int MAX_QUOTED_LENGTH = 100;
+    private static final int MAX_OFFSET_HOUR = 15;
 
     private final Type type;
     private final ExactResult exactResult;
@@ -52,7 +53,7 @@ final class ParseKernel implements Kernel {
             } catch (IllegalArgumentException | DateTimeException e) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_VALUE,
-                        "Cannot cast '" + UserText.truncateText(text, MAX_QUOTED_LENGTH) + "' to " + type,
+                        "Cannot cast '" + UserText.truncateText(text, MAX_QUOTED_LENGTH) + "' to " + type.getCastName(),
                         e);
             }
         }
@@ -70,8 +71,8 @@ final class ParseKernel implements Kernel {
                 exactResult.store(
                         output, row, new BigDecimal(match(NUMBER, trimmed).group()));
             case REAL, DOUBLE -> output.setDouble(row, parseFloating(trimmed));
-            case DATE, TIMESTAMP -> output.setLong(row, parseDateTime(match(DATE_TIME, trimmed)));
-            case VARBINARY -> invocation.setString(row, parseBytes(text));
+            case DATE, TIMESTAMP -> output.setLong(row, parseTime(trimmed));
+            case VARBINARY -> invocation.setString(row, type.equals(Type.UUID) ? parseUuid(text) : parseBytes(text));
             case VARCHAR -> invocation.setString(row, text.getBytes(UTF_8));
         }
     }
@@ -108,7 +109,16 @@ final class ParseKernel implements Kernel {
         };
     }
 
-    /** A time zone is ignored, as it is for a timestamp without one in PostgreSQL. */
+    private long parseTime(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "infinity" -> InfiniteTimes.getInfinity(type);
+            case "-infinity" -> -InfiniteTimes.getInfinity(type);
+            case "epoch" -> 0;
+            default -> parseDateTime(match(DATE_TIME, text));
+        };
+    }
+
+    /** An offset converts a timestamp to UTC. A date stays as it is written. */
     private long parseDateTime(Matcher fields) {
         int year = getField(fields, "year");
         long epochDay = LocalDate.of(
@@ -117,18 +127,36 @@ final class ParseKernel implements Kernel {
                         getField(fields, "day"))
                 .toEpochDay();
         int minute = getField(fields, "minute");
-        long secondMicros = new BigDecimal(Objects.requireNonNullElse(fields.group("second"), "0"))
-                .movePointRight(6)
-                .setScale(0, RoundingMode.HALF_UP)
-                .longValue();
+        double fraction = Double.parseDouble("0" + Objects.requireNonNullElse(fields.group("fraction"), ""));
+        long secondMicros = getField(fields, "second") * Calendar.MICROS_PER_SECOND
+                + (long) Math.rint(fraction * Calendar.MICROS_PER_SECOND);
         long timeMicros = (getField(fields, "hour") * 60L + minute) * Calendar.MICROS_PER_MINUTE + secondMicros;
         if (year == 0
                 || minute > 59
+                || getField(fields, "offsetHour") > MAX_OFFSET_HOUR
                 || secondMicros > Calendar.MICROS_PER_MINUTE
                 || timeMicros > Calendar.MICROS_PER_DAY) {
             throw new DateTimeException("A field is out of range");
         }
-        return type.kind() == Kind.DATE ? Calendar.checkDate(epochDay) : Calendar.toTimestamp(epochDay, timeMicros);
+        if (type.kind() == Kind.DATE) {
+            return Calendar.checkDate(epochDay);
+        }
+        long utcMicros = timeMicros - getOffsetSeconds(fields) * Calendar.MICROS_PER_SECOND;
+        return Calendar.toTimestamp(
+                epochDay + Math.floorDiv(utcMicros, Calendar.MICROS_PER_DAY),
+                Math.floorMod(utcMicros, Calendar.MICROS_PER_DAY));
+    }
+
+    private static int getOffsetSeconds(Matcher fields) {
+        int seconds = (getField(fields, "offsetHour") * 60 + getField(fields, "offsetMinute")) * 60
+                + getField(fields, "offsetSecond");
+        return "-".equals(fields.group("offsetSign")) ? -seconds : seconds;
+    }
+
+    private static byte[] parseUuid(String text) {
+        byte[] bytes = text.startsWith("\\x") ? parseBytes(text) : Uuids.parseText(text);
+        Uuids.checkLength(bytes.length);
+        return bytes;
     }
 
     private static int getField(Matcher fields, String name) {

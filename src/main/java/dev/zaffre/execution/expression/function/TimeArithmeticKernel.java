@@ -2,6 +2,8 @@ package dev.zaffre.execution.expression.function;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Type.Kind;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.ScalarFunction;
 
@@ -20,6 +22,13 @@ record TimeArithmeticKernel(ScalarFunction function, Type type) implements Kerne
     }
 
     private long compute(long value, long amount) {
+        boolean isInfinite = InfiniteTimes.isInfinite(value, type);
+        if (function == ScalarFunction.TIME_DIFFERENCE && (isInfinite || InfiniteTimes.isInfinite(amount, type))) {
+            throw new ZaffreException(ErrorCode.ARITHMETIC_ERROR, "Cannot subtract with an infinite " + type);
+        }
+        if (isInfinite) {
+            return value;
+        }
         try {
             if (function == ScalarFunction.ADD_MICROSECONDS) {
                 return Math.addExact(value, amount);

@@ -1,5 +1,6 @@
 package dev.zaffre.execution.expression.function;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Type.Kind;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -146,6 +147,9 @@ final class TimeFieldKernel implements Kernel {
         long timeMicros = isDate ? 0 : value - day * Calendar.MICROS_PER_DAY;
         if (!truncates) {
             return extractField(day, timeMicros);
+        }
+        if (InfiniteTimes.isInfinite(value, isDate ? Type.DATE : Type.TIMESTAMP)) {
+            return value;
         }
         return isDate ? truncateDay(day) : Calendar.toTimestamp(truncateDay(day), truncateTime(timeMicros));
     }

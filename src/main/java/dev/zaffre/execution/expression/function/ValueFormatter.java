@@ -21,16 +21,17 @@ final class ValueFormatter {
     private ValueFormatter() {}
 
     /** Returns the text of a value that is neither NULL, DECIMAL nor VARCHAR. */
-    static String format(Vector vector, int row) {
-        return switch (vector.type().kind()) {
+    static String format(Vector vector, int row, Type type) {
+        return switch (type.kind()) {
             case BOOLEAN -> Boolean.toString(vector.getLong(row) != 0);
-            case REAL, DOUBLE -> formatFloating(vector.getDouble(row), vector.type());
-            case VARBINARY -> "\\x" + HexFormat.of().formatHex(Utf8.getBytes(vector, row));
-            case DATE -> formatDateTime(LocalDate.ofEpochDay(vector.getLong(row)), null);
-            case TIMESTAMP -> {
-                LocalDateTime timestamp = JavaValues.toDateTime(vector.getLong(row));
-                yield formatDateTime(timestamp.toLocalDate(), timestamp.toLocalTime());
+            case REAL, DOUBLE -> formatFloating(vector.getDouble(row), type);
+            case VARBINARY -> {
+                byte[] bytes = Utf8.getBytes(vector, row);
+                yield type.equals(Type.UUID)
+                        ? Uuids.formatBytes(bytes)
+                        : "\\x" + HexFormat.of().formatHex(bytes);
             }
+            case DATE, TIMESTAMP -> formatTime(vector.getLong(row), type);
             default -> Long.toString(vector.getLong(row));
         };
     }
@@ -55,6 +56,17 @@ final class ValueFormatter {
                 .append(magnitude.scaleByPowerOfTen(-exponent).toPlainString());
         return appendPadded(text.append(exponent < 0 ? "e-" : "e+"), Math.abs(exponent), 2)
                 .toString();
+    }
+
+    private static String formatTime(long value, Type type) {
+        if (InfiniteTimes.isInfinite(value, type)) {
+            return value < 0 ? "-infinity" : "infinity";
+        }
+        if (type.kind() == Kind.DATE) {
+            return formatDateTime(LocalDate.ofEpochDay(value), null);
+        }
+        LocalDateTime timestamp = JavaValues.toDateTime(value);
+        return formatDateTime(timestamp.toLocalDate(), timestamp.toLocalTime());
     }
 
     private static String formatDateTime(LocalDate date, @Nullable LocalTime time) {

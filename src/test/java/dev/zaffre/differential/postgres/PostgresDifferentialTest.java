@@ -1,0 +1,189 @@
+package dev.zaffre.differential.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Streams;
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.logical.Types;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares Zaffre with a PostgreSQL server, on the expressions and queries in {@code src/test/resources/postgres}. */
+@EnabledIf(
+        value = PostgresServer.IS_REQUIRED_OR_INSTALLED,
+        disabledReason = "PostgresDifferentialTest requires a PostgreSQL server whose pg_config is on PATH")
+class PostgresDifferentialTest {
+    private static final int MAX_REPORTED_DIFFERENCES = 10;
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    /** Quotients have fewer digits than in PostgreSQL. */
+    private static final MathContext COMPARED_DIGITS = new MathContext(9);
+
+    private static final Map<String, String> QUERIES_BY_TABLE = Map.of(
+            "numbers", "SELECT * FROM (VALUES (1, 10), (2, 20), (3, 10), (4, NULL)) t(k, v)",
+            "pairs",
+                    "SELECT nullif(x, 0) AS x, nullif(y, 0) AS y FROM generate_series(0, 5) a(x), generate_series(0, 3) b(y)",
+            "events",
+                    "SELECT '2026-11-27 02:00:00+00'::timestamptz AS instant, '0a1b2c3d-0000-4000-8000-00000000abcd'::uuid AS id,"
+                            + " '-infinity'::timestamp AS valid_from, 'infinity'::date AS valid_to");
+
+    @AutoClose
+    private static PostgresServer server;
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @AutoClose
+    private static ZaffreClient client;
+
+    private static PostgresEvaluator postgres;
+    private static ZaffreEvaluator zaffre;
+
+    @BeforeAll
+    static void startEngines(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
+            throws IOException, SQLException {
+        server = new PostgresServer();
+        postgres = new PostgresEvaluator(server);
+        zaffre = new ZaffreEvaluator();
+        for (Map.Entry<String, String> table : QUERIES_BY_TABLE.entrySet()) {
+            server.executeSql("CREATE TABLE " + table.getKey() + " AS " + table.getValue());
+            DuckDb.writeParquet(dataDirectory.resolve(table.getKey()).resolve("0.parquet"), table.getValue());
+        }
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
+        client = cluster.createClient();
+    }
+
+    @Test
+    void manualStatesEachDifference() throws IOException {
+        assertThat(Files.readString(Path.of("docs/sql.md")).replaceAll("\\s+", " "))
+                .contains(Stream.of(DocumentedDifference.values())
+                        .map(difference -> difference.quotation)
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @MethodSource("readExpressions")
+    void expressionDiffersOnlyAsDocumented(String template) throws SQLException {
+        List<ExpressionCase> cases = ExpressionCase.listCombinations(template);
+        Stream<RowComparison> differences = Streams.zip(
+                        cases.stream(), postgres.evaluateCases(cases).stream(), PostgresDifferentialTest::compareRows)
+                .flatMap(rows -> rows)
+                .filter(row -> !row.isEqual()
+                        && Stream.of(DocumentedDifference.values()).noneMatch(difference -> difference.explains(row)));
+        assertThat(differences.limit(MAX_REPORTED_DIFFERENCES)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource({"readQueries", "generateAggregations"})
+    void queryHasTheSameRowsOrIsRefusedByBoth(String sql) throws IOException {
+        List<List<String>> expectedRows;
+        try {
+            expectedRows = fetchExpectedRows(sql);
+        } catch (SQLException e) {
+            assertThatThrownBy(() -> QueryRows.fetchAll(client, sql), "%s: %s", sql, e)
+                    .isInstanceOfSatisfying(
+                            ZaffreException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_SQL));
+            return;
+        }
+        assertThat(QueryRows.fetchAll(client, sql))
+                .as(sql)
+                .map(row -> MAPPER.readTree(row)
+                        .valueStream()
+                        .map(value -> normalizeValue(value.asText(null)))
+                        .toList())
+                .containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
+
+    static Stream<String> readExpressions() throws IOException {
+        return readLines("expressions.sql");
+    }
+
+    static Stream<String> readQueries() throws IOException {
+        return readLines("queries.sql");
+    }
+
+    static List<String> generateAggregations() {
+        List<String> queries = new ArrayList<>();
+        for (Operand operand :
+                Operand.ALL.stream().filter(candidate -> !candidate.isLiteral()).toList()) {
+            String extremes = switch (operand.type().kind()) {
+                case BOOLEAN -> ", bool_and(a), bool_or(a), every(a)";
+                case VARBINARY -> "";
+                default -> ", min(a)::text, max(a)::text";
+            };
+            queries.add(createAggregation("count(a), count(DISTINCT a)" + extremes, operand.sql(), operand.values()));
+            if (Types.isNumeric(operand.type())) {
+                queries.add(createAggregation(
+                        "sum(a) / 8, sum(DISTINCT a), avg(a), stddev(a), stddev_pop(a), variance(a), var_pop(a)",
+                        operand.sql(),
+                        Arrays.asList("-1", "2", "2", "70", null)));
+            }
+        }
+        return queries;
+    }
+
+    private static String createAggregation(String aggregates, String type, List<String> values) {
+        return values.stream()
+                .map(value -> "(" + (value == null ? "NULL" : "'" + value.replace("'", "''") + "'") + "::" + type + ")")
+                .collect(Collectors.joining(", ", "SELECT " + aggregates + " FROM (VALUES ", ") t(a)"));
+    }
+
+    private static Stream<RowComparison> compareRows(ExpressionCase expression, List<Outcome> expected) {
+        List<Outcome> actual = zaffre.evaluateCase(expression);
+        return IntStream.range(0, expression.countRows())
+                .mapToObj(row -> new RowComparison(expression, row, expected.get(row), actual.get(row)));
+    }
+
+    private static List<List<String>> fetchExpectedRows(String sql) throws SQLException {
+        try (Statement statement = server.getConnection().createStatement()) {
+            List<List<String>> rows = new ArrayList<>();
+            for (ResultSet result = statement.executeQuery(sql); result.next(); ) {
+                List<String> row = new ArrayList<>();
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.add(normalizeValue(Objects.toString(result.getObject(column), null)));
+                }
+                rows.add(row);
+            }
+            return rows;
+        }
+    }
+
+    private static String normalizeValue(String text) {
+        return text != null && text.matches("-?\\d+\\.\\d+")
+                ? new BigDecimal(text, COMPARED_DIGITS).stripTrailingZeros().toPlainString()
+                : text;
+    }
+
+    private static Stream<String> readLines(String fileName) throws IOException {
+        return Files.readAllLines(Path.of("src/test/resources/postgres", fileName)).stream()
+                .filter(line -> !line.isEmpty() && !line.startsWith("--"));
+    }
+}

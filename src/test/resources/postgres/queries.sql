@@ -1,0 +1,87 @@
+-- One query on each line. Zaffre returns the rows of PostgreSQL, or INVALID_SQL where PostgreSQL refuses the query.
+
+-- Ambiguous names
+SELECT x FROM (SELECT 1 AS x, 2 AS x) j
+SELECT j.x + 1 FROM (SELECT 1 AS x, 2 AS X) j
+SELECT 1 FROM (SELECT 1 AS x, 2 AS x) j WHERE x = 1
+SELECT 1 FROM (SELECT 1 AS x, 2 AS x) j GROUP BY x
+SELECT 1 FROM (SELECT 1 AS x, 2 AS x) j GROUP BY j.x
+SELECT 1 FROM (SELECT 1 AS x, 2 AS x) j ORDER BY j.x
+SELECT * FROM (SELECT 1 AS x, 2 AS x) j ORDER BY x
+SELECT sum(x) FROM (SELECT 1 AS x, 2 AS x) j
+SELECT (SELECT x) FROM (SELECT 1 AS x, 2 AS x) j
+SELECT (SELECT max(k) + x FROM numbers) FROM (SELECT 1 AS x, 2 AS x) j
+SELECT 1 FROM (SELECT 1 AS x, 2 AS x) j JOIN numbers ON k = x
+SELECT 1 FROM (SELECT 1 AS k, 2 AS k) j JOIN numbers USING (k)
+SELECT 1 FROM (SELECT 1 AS k, 2 AS k) j NATURAL JOIN numbers
+SELECT x FROM (SELECT * FROM (SELECT 1 AS x, 2 AS x) i) j
+SELECT x FROM (SELECT 1 AS x, 2 AS x UNION ALL SELECT 3, 4) j
+WITH w AS (SELECT * FROM numbers a, numbers b) SELECT v FROM w
+SELECT v FROM (SELECT a.*, b.* FROM numbers a, numbers b) j
+SELECT v FROM (SELECT *, v + 1 AS v FROM numbers) j
+SELECT v FROM (SELECT * FROM numbers a JOIN numbers b USING (k)) j
+SELECT v0 FROM (SELECT * FROM numbers a, numbers b) j
+SELECT j.v FROM (numbers a JOIN numbers b ON a.k = b.k) j
+SELECT k AS x, v AS x FROM numbers ORDER BY x DESC NULLS LAST
+SELECT k AS x, k + 1 AS x FROM numbers GROUP BY x
+SELECT *, -k AS v FROM numbers ORDER BY v
+SELECT a.k, b.k FROM numbers a, numbers b ORDER BY k
+SELECT k AS x, v AS x FROM numbers UNION SELECT 1, 2 ORDER BY x
+
+-- Repeated names that are not ambiguous
+SELECT * FROM (SELECT 1 AS x, 2 AS x) j
+SELECT j.*, y FROM (SELECT 1 AS x, 2 AS x, 3 AS y) j ORDER BY 2
+SELECT * FROM (SELECT 1 AS x, 2 AS x) j GROUP BY 1, 2
+SELECT DISTINCT * FROM (SELECT * FROM numbers a, numbers b) j
+SELECT * FROM (SELECT 1 AS x, 2 AS x, 1 AS k) x JOIN numbers USING (k)
+SELECT k FROM (SELECT * FROM numbers a JOIN numbers b USING (k)) j
+SELECT v0 FROM (SELECT *, 5 AS v0 FROM numbers a, numbers b) j
+SELECT y FROM (SELECT 1 AS x, 2 AS x) j(x, y)
+SELECT k, n.k, * FROM numbers n ORDER BY k LIMIT 1
+SELECT a.* FROM numbers a, numbers b ORDER BY k LIMIT 1
+SELECT k + 1 AS x, k + 1 AS x FROM numbers GROUP BY x
+SELECT k, k FROM numbers a FULL JOIN numbers b USING (k) ORDER BY k LIMIT 1
+
+-- Equal select items as keys of grouping sets
+SELECT k AS a, k AS b FROM numbers GROUP BY GROUPING SETS ((a), (b))
+SELECT k AS a, n.k AS b, k AS c, sum(v) FROM numbers n GROUP BY CUBE (1, 2, 3)
+SELECT k AS a, k AS b, grouping(k) FROM numbers GROUP BY ROLLUP (k, b)
+SELECT k + 1 AS a, k + 1 AS b FROM numbers GROUP BY ROLLUP (a, b)
+SELECT k AS a, k AS b FROM numbers GROUP BY ROLLUP (b)
+
+-- Offsets
+SELECT count(*) FROM events WHERE instant >= '2026-11-27 00:00:00-05:00'
+SELECT count(*) FROM events WHERE instant = '2026-11-27T07:30+0530'
+SELECT count(*) FROM events WHERE instant IN ('2026-11-26 23:00 -03', '2000-01-01')
+SELECT count(*) FROM events WHERE instant BETWEEN '2026-11-27 01:29:45-00:30:15' AND '2026-11-27 02:00Z'
+
+-- UUIDs
+SELECT count(*) FROM events WHERE id = '0a1b2c3d-0000-4000-8000-00000000abcd'
+SELECT count(*) FROM events WHERE id IN ('0A1B2C3D00004000800000000000ABCD', '0a1b2c3d-0000-4000-8000-00000000abce')
+SELECT count(*) FROM events WHERE id > '0a1b2c3d-0000-4000-8000-00000000abcc'
+SELECT count(*) FROM events WHERE id = '0a1b2c3d'
+SELECT id::text, max(id::text), 'id=' || id FROM events GROUP BY id
+SELECT a.id::text, b.id::text FROM events a JOIN events b ON a.id = upper(b.id::text)::uuid
+SELECT id::text FROM (SELECT id FROM events UNION SELECT 'ffffffff-0000-4000-8000-00000000abcd') u
+
+-- Infinite dates in Parquet
+SELECT max(valid_to)::text, min(valid_from)::text FROM events
+SELECT (valid_to + 1)::text, valid_from::date::text FROM events WHERE valid_to > instant AND valid_to = 'infinity'
+
+-- Types that reach a division or a set operation
+SELECT round(count(v), 2) / count(*), count(v) / nullif(count(*), 0.0) FROM numbers
+SELECT floor(k) / 2, ceil(k) / 2, round(k) / 2, trunc(k) / 2, sign(k) / 2 FROM numbers
+SELECT x::text FROM (SELECT 0.1::real AS x UNION SELECT 0.1) u
+
+-- Inner joins on the right side of an outer join
+SELECT * FROM numbers a LEFT JOIN numbers b ON b.k = a.k + 1 JOIN pairs ON x = b.k
+SELECT * FROM numbers a FULL JOIN numbers b ON b.k = a.k + 1 JOIN pairs ON x = b.k
+SELECT * FROM numbers a LEFT JOIN numbers b ON b.k = a.k + 1 JOIN pairs ON x = coalesce(b.k, 1)
+SELECT * FROM (SELECT coalesce(b.k, 1) AS k FROM numbers a LEFT JOIN numbers b ON b.k = a.k + 1) j JOIN pairs ON x = k
+
+-- Rows with NULL in IN
+SELECT x, y, (x, y) IN (SELECT k, v / 10 FROM numbers) FROM pairs
+SELECT x, y, (x, y) IN (SELECT k, v / 10 FROM numbers WHERE v IS NULL) FROM pairs
+SELECT x, y, (x, y, 1) IN (SELECT k, v / 10, k FROM numbers WHERE v > 0) FROM pairs
+SELECT x, y, (x, y) NOT IN (SELECT k, v FROM numbers WHERE k < 0) FROM pairs
+SELECT x, y FROM pairs WHERE (x, y) NOT IN (SELECT k, v / 10 FROM numbers)
