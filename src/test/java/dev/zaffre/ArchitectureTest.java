@@ -1,5 +1,7 @@
 package dev.zaffre;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -56,6 +58,14 @@ class ArchitectureTest {
             .dependOnClassesThat()
             .resideInAnyPackage(toPatterns("execution", "plan", "sql", "columnar", "storage"))
             .allowEmptyShould(true);
+
+    /** They can deadlock while classes load. */
+    @ArchTest
+    static final ArchRule NODES_USE_NO_VIRTUAL_THREADS = noClasses()
+            .that()
+            .resideOutsideOfPackages(toPatterns("bench", "cli", "client"))
+            .should()
+            .accessTargetWhere(target(nameMatching("ofVirtual|.*VirtualThread.*")));
 
     private static String[] toPatterns(String... packageNames) {
         return Stream.of(packageNames).map(name -> "dev.zaffre." + name + "..").toArray(String[]::new);

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.RouteServer;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.cache.SectionProtocol;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.Metrics;
@@ -105,7 +106,7 @@ public final class ImageDirectory {
      */
     public CompletableFuture<Void> prepareVersions(List<TableSchema> versions, PlanRunner runner) {
         return CompletableFuture.runAsync(
-                () -> versions.forEach(table -> preparer.prepareVersion(table, runner)), Thread::startVirtualThread);
+                () -> versions.forEach(table -> preparer.prepareVersion(table, runner)), BlockingTasks::start);
     }
 
     /** Returns true if an image has shown that no two rows have equal non-NULL {@code columnNames}. */

@@ -10,6 +10,7 @@ import dev.zaffre.broadcast.cache.SectionProtocol.ImageReference;
 import dev.zaffre.broadcast.cache.SectionProtocol.SectionList;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
@@ -127,7 +128,7 @@ final class SharedImage {
                 Resolution resolution = new Resolution(request, names, new CompletableFuture<>());
                 resolutions.add(resolution);
                 awaitedResolutions.add(resolution);
-                Thread.startVirtualThread(() -> runResolution(resolution));
+                BlockingTasks.start(() -> runResolution(resolution));
             }
         }
         return awaitedResolutions;

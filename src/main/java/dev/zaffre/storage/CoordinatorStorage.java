@@ -1,6 +1,7 @@
 package dev.zaffre.storage;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeOptions;
@@ -29,7 +30,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -52,7 +52,7 @@ public final class CoordinatorStorage implements AutoCloseable {
 
     private record CachedPlan(ReplicaPlan plan, TableSet tables, long creationNanos) {}
 
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService executor = BlockingTasks.createExecutor("storage");
     private final Set<String> refusedWorkerIds = ConcurrentHashMap.newKeySet();
     private final Holdings holdings;
     private final CompletableFuture<Boolean> ready;

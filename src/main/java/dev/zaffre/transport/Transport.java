@@ -1,5 +1,6 @@
 package dev.zaffre.transport;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
@@ -171,15 +172,13 @@ public final class Transport implements AutoCloseable {
                 }));
         if (!isClosed) {
             // Name resolution blocks, so it runs on neither the caller's thread nor an event loop.
-            Thread.ofVirtual()
-                    .start(() -> bootstrap
-                            .connect(new InetSocketAddress(remoteAddress.host(), remoteAddress.port()))
-                            .addListener(result -> {
-                                if (!result.isSuccess()) {
-                                    connection.close(
-                                            "cannot connect: " + result.cause().getMessage());
-                                }
-                            }));
+            BlockingTasks.start(() -> bootstrap
+                    .connect(new InetSocketAddress(remoteAddress.host(), remoteAddress.port()))
+                    .addListener(result -> {
+                        if (!result.isSuccess()) {
+                            connection.close("cannot connect: " + result.cause().getMessage());
+                        }
+                    }));
         }
         return connection;
     }

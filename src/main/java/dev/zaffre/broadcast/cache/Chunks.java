@@ -35,10 +35,6 @@ public final class Chunks {
         for (int chunkIndex = 0; chunkIndex < checksums.length; chunkIndex++) {
             checksums[chunkIndex] = computeChecksum(slice(section, chunkIndex));
             Throttle.pauseIfDue();
-            // Virtual threads are not preempted, and a large section takes seconds to read from disk.
-            if (Thread.currentThread().isVirtual()) {
-                Thread.yield();
-            }
         }
         return checksums;
     }

@@ -8,6 +8,7 @@ import dev.zaffre.broadcast.cache.CachedSection.View;
 import dev.zaffre.broadcast.cache.SectionId.ContentKey;
 import dev.zaffre.broadcast.cache.SectionId.Series;
 import dev.zaffre.broadcast.image.Throttle;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
@@ -158,7 +159,7 @@ public final class SectionCache implements AutoCloseable {
                 view.memory().addExternalBytes(id.size());
             }
             section.view = view;
-            Thread.startVirtualThread(() -> load(section, origin, view));
+            BlockingTasks.start(() -> load(section, origin, view));
         }
         return new Reference(section, section.view.future());
     }
@@ -396,7 +397,7 @@ public final class SectionCache implements AutoCloseable {
                     closeView(section);
                     section.closeFile();
                 },
-                Thread::startVirtualThread);
+                BlockingTasks::start);
     }
 
     @GuardedBy("this")

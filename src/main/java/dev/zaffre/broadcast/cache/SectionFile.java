@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
@@ -153,7 +154,7 @@ public final class SectionFile implements AutoCloseable {
         }
         CompletableFuture<?> end = downloadsByStripe.get(stripeIndex);
         if (end == null || end.isDone()) {
-            end = CompletableFuture.runAsync(download, Thread::startVirtualThread);
+            end = CompletableFuture.runAsync(download, BlockingTasks::start);
             downloadsByStripe.put(stripeIndex, end);
             var _ = end.whenComplete((_, _) -> wakeReaders());
         }

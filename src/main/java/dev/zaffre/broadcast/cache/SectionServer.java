@@ -3,6 +3,7 @@ package dev.zaffre.broadcast.cache;
 import dev.zaffre.broadcast.cache.SectionProtocol.ChunkHeader;
 import dev.zaffre.broadcast.cache.SectionProtocol.ChunkRequest;
 import dev.zaffre.broadcast.cache.SectionProtocol.SectionList;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.transport.Payloads;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
@@ -30,7 +31,7 @@ public final class SectionServer {
         transport.registerSyncHandler(SectionProtocol.PING, (_, empty) -> empty);
         transport.registerHandler(
                 SectionProtocol.GET_CHUNK,
-                (_, request, _) -> CompletableFuture.supplyAsync(() -> readChunk(request), Thread::startVirtualThread));
+                (_, request, _) -> CompletableFuture.supplyAsync(() -> readChunk(request), BlockingTasks::start));
     }
 
     private Response<ChunkHeader> readChunk(ChunkRequest request) {

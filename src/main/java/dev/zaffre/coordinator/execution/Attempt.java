@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
@@ -139,7 +140,7 @@ final class Attempt {
             return;
         }
         if (claimMoveCheck()) {
-            Thread.startVirtualThread(() -> {
+            BlockingTasks.start(() -> {
                 if (request.owner().canMove().getAsBoolean()) {
                     fail(new SilentWorkerException(worker.getId()));
                 }

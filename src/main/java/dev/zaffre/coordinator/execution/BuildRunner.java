@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.broadcast.PlanRunner;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
@@ -21,7 +22,7 @@ record BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor mon
         QueryScope scope = new QueryScope(owner);
         var _ = rows.whenComplete((_, _) -> scope.cancel());
         TableSnapshot tables = services.storage().pinTables();
-        Thread.startVirtualThread(() -> {
+        BlockingTasks.start(() -> {
             try (tables) {
                 CollectingTarget target =
                         new CollectingTarget(plan.getRoot().root().getOutputTypes());

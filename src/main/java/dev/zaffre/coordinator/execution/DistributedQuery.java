@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.execution;
 
 import static dev.zaffre.common.Units.toMillis;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +79,7 @@ final class DistributedQuery implements PreparedQuery {
     @Override
     public void start(String queryId, ResultWriter writer) {
         if (claimed.compareAndSet(false, true)) {
-            Thread.startVirtualThread(() -> run(queryId, writer));
+            BlockingTasks.start(() -> run(queryId, writer));
         }
     }
 

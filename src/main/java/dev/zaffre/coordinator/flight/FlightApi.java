@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.flight;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeOptions;
@@ -20,7 +21,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.logging.Level;
@@ -43,8 +43,8 @@ public final class FlightApi implements AutoCloseable {
     /** It warns, with a stack trace, of every cancelled stream. A logger keeps its level only while it is referenced. */
     private static final Logger GRPC_STREAM_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
-    /** Flight's unary calls block until they have their answer, so each runs on a virtual thread. */
-    private final ExecutorService callExecutor = Executors.newVirtualThreadPerTaskExecutor();
+    /** Flight's unary calls block until they have their answer, so each has its own thread. */
+    private final ExecutorService callExecutor = BlockingTasks.createExecutor("flight-call");
 
     private final EventLoopGroup acceptorLoop = Listener.createEventLoops("flight-acceptor", 1);
     private final EventLoopGroup connectionLoops;

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.monitor;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.Authenticator;
@@ -73,7 +74,7 @@ public final class MonitorApi implements HttpHandler {
             // An endpoint waits for workers and may sort many queries, so it stays off the event loop.
             CompletableFuture.supplyAsync(
                             () -> HttpResponses.createJson(HttpResponseStatus.OK, endpoint.apply(user)),
-                            Thread::startVirtualThread)
+                            BlockingTasks::start)
                     .exceptionally(HttpResponses::createError)
                     .thenAccept(channel::writeAndFlush);
         } else {

@@ -2,6 +2,7 @@ package dev.zaffre.lookup.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
@@ -97,7 +98,7 @@ final class HashReader {
         CompletableFuture<?> roleCheck =
                 checksRole ? appendRoleCheck(pipeline) : CompletableFuture.completedFuture(null);
         // A cluster's client blocks here while it connects to a node, which on its own event loop is a deadlock.
-        return CompletableFuture.runAsync(() -> connection.dispatch(pipeline), Thread::startVirtualThread)
+        return CompletableFuture.runAsync(() -> connection.dispatch(pipeline), BlockingTasks::start)
                 .thenCompose(_ -> roleCheck)
                 .thenCompose(_ -> Futures.whenAllEnd(commands)
                         .handle((_, _) -> IntStream.range(0, keys.size())

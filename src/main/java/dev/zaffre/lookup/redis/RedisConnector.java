@@ -1,6 +1,7 @@
 package dev.zaffre.lookup.redis;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.BlockingTasks;
 import io.lettuce.core.AbstractRedisClient;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
@@ -60,7 +61,7 @@ final class RedisConnector implements AutoCloseable {
     synchronized CompletableFuture<StatefulConnection<byte[], byte[]>> getConnection() {
         if (connection == null) {
             // Opening loads classes and certificates, which an execution thread must not wait for.
-            connection = CompletableFuture.supplyAsync(opener, Thread::startVirtualThread)
+            connection = CompletableFuture.supplyAsync(opener, BlockingTasks::start)
                     .thenCompose(opening -> opening.thenApply(Function.identity()));
         }
         return connection;
