@@ -2,7 +2,6 @@ package dev.zaffre.broadcast;
 
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Transport;
 import java.util.Collection;
@@ -43,7 +42,6 @@ record BuildCluster(Transport transport, PlanRunner runner, Supplier<List<LiveWo
     }
 
     static boolean dependsOnBuilder(ZaffreException failure) {
-        return (failure.getCode() == ErrorCode.WORKER_LOST || failure.getCode() == ErrorCode.DISK_FULL)
-                && !(failure instanceof FinalFailure);
+        return failure.getCode() == ErrorCode.WORKER_LOST || failure.getCode() == ErrorCode.DISK_FULL;
     }
 }

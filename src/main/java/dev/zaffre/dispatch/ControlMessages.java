@@ -4,8 +4,10 @@ import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Workload;
+import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.FileCopies;
 import dev.zaffre.dispatch.layout.LayoutSpec;
+import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerGrid;
 import dev.zaffre.execution.WorkClass;
 import dev.zaffre.lookup.LookupVersions;
@@ -19,6 +21,7 @@ import dev.zaffre.transport.codec.RecordCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +52,16 @@ public final class ControlMessages {
     /** Worker to coordinator. */
     public static final MessageType<Failure> FAILURE = new MessageType<>("control.failure", Failure.class);
 
-    /** Down the tree, with an {@link AttemptSpec} as payload. It fails with BUSY if a worker lacks the minimum memory. */
+    /**
+     * Down the tree, with an {@link AttemptSpec} as payload. It fails if the receiver cannot start its tasks; the failures
+     * of the workers below it are reported as {@link #FAILURE}. The response is the acknowledgement of all of them: their
+     * tasks have started, and, while they retain their output, their scans and replays have ended.
+     */
     public static final RequestType<Start, Empty> START = new RequestType<>("control.start", Start.class, Empty.class);
+
+    /** Down the tree. The response names the workers that have not acknowledged the start. */
+    public static final RequestType<StragglerSearch, WorkerIndexes> FIND_STRAGGLERS =
+            new RequestType<>("control.find_stragglers", StragglerSearch.class, WorkerIndexes.class);
 
     /** Down the tree. It is answered at once, with the usage so far. */
     public static final RequestType<AttemptId, Usage> GET_USAGE =
@@ -62,6 +73,12 @@ public final class ControlMessages {
 
     /** The lease detects a dead worker sooner. This must stay below the time for which exchanges keep early frames. */
     public static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
+
+    /** For at least this long, a worker retains output for backups. It must stay well below {@link #CALL_TIMEOUT}. */
+    public static final Duration RETENTION_TIME = Duration.ofSeconds(15);
+
+    /** A worker reports the failures of no more workers than this for an attempt, which then has no more backups. */
+    public static final int MAX_FAILURE_REPORT_COUNT = 4;
 
     private ControlMessages() {}
 
@@ -130,6 +147,8 @@ public final class ControlMessages {
      *
      * @param workload its user, class and limits
      * @param timed whether its operators measure all that EXPLAIN ANALYZE shows
+     * @param retainsOutputs whether the workers keep a copy of the tasks' output for backups
+     * @param backup absent for a primary attempt
      */
     public record AttemptSpec(
             LayoutSpec layout,
@@ -137,7 +156,19 @@ public final class ControlMessages {
             Map<Integer, ImageDescriptor> images,
             LookupVersions lookupVersions,
             Workload workload,
-            boolean timed) {
+            boolean timed,
+            boolean retainsOutputs,
+            @Nullable BackupSpec backup) {
+        public AttemptSpec withBackup(BackupSpec backupSpec) {
+            return new AttemptSpec(
+                    layout, boundsByFragment, images, lookupVersions, workload, timed, retainsOutputs, backupSpec);
+        }
+
+        public TaskLayout createLayout() {
+            TaskLayout primary = new TaskLayout(layout);
+            return backup == null ? primary : new TaskLayout(primary, backup);
+        }
+
         public static AttemptSpec decode(byte[] bytes) {
             return RecordCodec.decodeValue(bytes, AttemptSpec.class);
         }
@@ -155,6 +186,11 @@ public final class ControlMessages {
     }
 
     public record AttemptId(String attemptId) {}
+
+    /** The caller waits {@code timeoutNanos} for the response. */
+    public record StragglerSearch(String attemptId, long timeoutNanos) {}
+
+    public record WorkerIndexes(Set<Integer> indexes) {}
 
     public record AttemptIds(List<String> attemptIds) {}
 
@@ -175,9 +211,10 @@ public final class ControlMessages {
         }
     }
 
-    /** The first failure of an attempt on a worker; {@code unreachablePeer} is a node that did not answer it. */
+    /** The failure of an attempt on {@code workerIndex}; {@code unreachablePeer} is a node that did not answer the sender. */
     public record Failure(
             String attemptId,
+            int workerIndex,
             ErrorCode code,
             String message,
             @Nullable NodeAddress unreachablePeer) {}

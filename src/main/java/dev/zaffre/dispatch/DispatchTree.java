@@ -1,8 +1,10 @@
 package dev.zaffre.dispatch;
 
 import dev.zaffre.common.Futures;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages.AttemptId;
 import dev.zaffre.dispatch.ControlMessages.Start;
+import dev.zaffre.dispatch.ControlMessages.StragglerSearch;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerGrid;
@@ -10,12 +12,17 @@ import dev.zaffre.dispatch.layout.WorkerGrid.Range;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.RequestType;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /**
  * One node's children in the tree that carries the control messages of an attempt. A node that is responsible for a range
@@ -25,9 +32,19 @@ public final class DispatchTree {
     /** A worker that is responsible for {@code range}, which is at {@code depth}. */
     public record Child(int workerIndex, Range range, int depth, Connection connection) {}
 
+    /** Is told about a child that could not start. */
+    @FunctionalInterface
+    public interface FailureListener {
+        void handleFailure(int workerIndex, ZaffreException failure);
+    }
+
     private final Start start;
     private final int ownIndex;
     private final List<Child> children = new ArrayList<>();
+    private final Set<Child> acknowledgedChildren = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger acknowledgedCount = new AtomicInteger();
+    private final CompletableFuture<Void> halfAcknowledged = new CompletableFuture<>();
+    private final CompletableFuture<Void> allAcknowledged = new CompletableFuture<>();
 
     /**
      * Finds the children of one node.
@@ -58,18 +75,52 @@ public final class DispatchTree {
         return children;
     }
 
-    /** Returns a future that completes when all workers below have accepted {@code spec}, or fails when one has not. */
-    public CompletableFuture<Void> sendStart(byte[] spec) {
-        return Futures.whenAllSucceed(children.stream()
-                .map(child -> child.connection()
-                        .call(
-                                ControlMessages.START,
-                                start.forChild(ownIndex, child.depth()),
-                                Unpooled.wrappedBuffer(spec),
-                                start.getPriority(),
-                                ControlMessages.CALL_TIMEOUT)
-                        .thenAccept(response -> response.payload().release()))
+    /** Returns a future that completes when all workers below have acknowledged {@code spec}. It never fails. */
+    public CompletableFuture<Void> sendStart(byte[] spec, FailureListener listener) {
+        handleAcknowledgements(0);
+        for (Child child : children) {
+            var _ = child.connection()
+                    .call(
+                            ControlMessages.START,
+                            start.forChild(ownIndex, child.depth()),
+                            Unpooled.wrappedBuffer(spec),
+                            start.getPriority(),
+                            ControlMessages.CALL_TIMEOUT)
+                    .whenComplete((response, failure) -> {
+                        if (failure != null) {
+                            listener.handleFailure(child.workerIndex(), ZaffreException.from(failure));
+                            return;
+                        }
+                        response.payload().release();
+                        acknowledgedChildren.add(child);
+                        handleAcknowledgements(acknowledgedCount.incrementAndGet());
+                    });
+        }
+        return allAcknowledged;
+    }
+
+    /** An only child has no sibling to be compared with, so the future is then complete from the start. */
+    public CompletableFuture<Void> whenHalfAcknowledged() {
+        return halfAcknowledged;
+    }
+
+    /** Returns the workers below that have not acknowledged the start, or a relay that is silent for {@code timeout}. */
+    public CompletableFuture<Set<Integer>> findStragglers(Duration timeout) {
+        StragglerSearch search = new StragglerSearch(start.attemptId(), timeout.toNanos());
+        return uniteWorkers(children.stream()
+                .filter(child -> !acknowledgedChildren.contains(child))
+                .map(child -> child.range().size() == 1
+                        ? CompletableFuture.completedFuture(Set.of(child.workerIndex()))
+                        : child.connection()
+                                .call(ControlMessages.FIND_STRAGGLERS, search, timeout)
+                                .handle((found, failure) ->
+                                        failure == null ? found.indexes() : Set.of(child.workerIndex())))
                 .toList());
+    }
+
+    public static CompletableFuture<Set<Integer>> uniteWorkers(List<CompletableFuture<Set<Integer>>> parts) {
+        return Futures.collectResults(parts)
+                .thenApply(sets -> sets.stream().flatMap(Set::stream).collect(Collectors.toSet()));
     }
 
     /** Sends a request to all workers below, and sums their responses. */
@@ -87,5 +138,14 @@ public final class DispatchTree {
     public static CompletableFuture<Usage> sumUsage(List<CompletableFuture<Usage>> parts) {
         return Futures.whenAllSucceed(parts)
                 .thenApply(_ -> parts.stream().map(CompletableFuture::join).reduce(Usage.NONE, Usage::add));
+    }
+
+    private void handleAcknowledgements(int count) {
+        if (2 * count >= children.size() || children.size() == 1) {
+            halfAcknowledged.complete(null);
+        }
+        if (count == children.size()) {
+            allAcknowledged.complete(null);
+        }
     }
 }

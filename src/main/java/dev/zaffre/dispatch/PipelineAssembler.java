@@ -10,6 +10,7 @@ import dev.zaffre.exchange.InboundStreams;
 import dev.zaffre.exchange.InputOrder;
 import dev.zaffre.exchange.OutputOperator;
 import dev.zaffre.exchange.Partitioner;
+import dev.zaffre.exchange.ReplayOperator;
 import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.LimitOperator;
@@ -63,6 +64,9 @@ final class PipelineAssembler {
 
     /** Creates the state that the tasks share. {@link #close} releases it, also if this throws. */
     void createSharedFactories() {
+        if (group.isReplay()) {
+            return;
+        }
         int firstStepIndex = source instanceof PlanNode.RemoteSource ? 1 : 0;
         if (source instanceof PlanNode.Scan) {
             ScanStep scan = bindings.createScan(group, fragment);
@@ -77,6 +81,12 @@ final class PipelineAssembler {
 
     /** Returns the factories of task {@code taskIndex}, from its source to its sink. */
     List<OperatorFactory> assembleTask(int taskIndex) {
+        if (group.isReplay()) {
+            return List.of(context -> new ReplayOperator(
+                    bindings.getPrimaryOutputs(),
+                    group.firstReplayedTaskId() + taskIndex,
+                    bindings.openSinks(group, taskIndex, exchanges, context)));
+        }
         List<OperatorFactory> factories = new ArrayList<>(sharedFactories);
         TaskCoverage task = new TaskCoverage(group);
         task.trackLimits(factories);
@@ -106,7 +116,9 @@ final class PipelineAssembler {
     }
 
     int countCompletedSplits() {
-        return source instanceof PlanNode.Scan ? ((ScanStep) sharedFactories.getFirst()).getCompletedSplitCount() : 0;
+        return source instanceof PlanNode.Scan && !group.isReplay()
+                ? ((ScanStep) sharedFactories.getFirst()).getCompletedSplitCount()
+                : 0;
     }
 
     void close() {

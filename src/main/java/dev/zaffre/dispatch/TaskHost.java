@@ -8,6 +8,7 @@ import dev.zaffre.common.Timers;
 import dev.zaffre.common.Workload;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.exchange.ExchangeService;
+import dev.zaffre.exchange.RetainedOutputs;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.TaskScheduler;
@@ -101,6 +102,18 @@ public final class TaskHost implements AutoCloseable {
         attempts.add(attempt);
         var _ = attempt.getEnd().whenComplete((_, _) -> attempts.remove(attempt));
         return attempt;
+    }
+
+    /** Returns the retained outputs of an attempt, which may not have started yet. */
+    public RetainedOutputs getRetainedOutputs(String attemptId) {
+        return exchanges.getRetainedOutputs(attemptId);
+    }
+
+    /** Starts to retain the outputs of an attempt. The caller discards them. */
+    public RetainedOutputs retainOutputs(String attemptId) {
+        RetainedOutputs outputs = getRetainedOutputs(attemptId);
+        outputs.open(pool);
+        return outputs;
     }
 
     /** Drops the frames that have arrived, and that still arrive, for an attempt that will not start here. */

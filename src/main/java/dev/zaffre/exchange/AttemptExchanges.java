@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptExchanges {
     private final String attemptId;
     private final int maxTaskWindow;
+    private final RetainedOutputs retainedOutputs = new RetainedOutputs();
 
     @GuardedBy("this")
     private final Map<Integer, Inbox> inboxesByTaskId = new HashMap<>();
@@ -55,6 +56,10 @@ public final class AttemptExchanges {
         inboxesByTaskId.values().forEach(Inbox::close);
         inboxesByTaskId.clear();
         outboundStreams.clear();
+    }
+
+    RetainedOutputs getRetainedOutputs() {
+        return retainedOutputs;
     }
 
     synchronized void markInUse() {

@@ -47,6 +47,11 @@ public final class ExchangeService {
         return attempt;
     }
 
+    /** Returns the retained outputs of an attempt, which may not have started yet. Whoever opens them discards them. */
+    public RetainedOutputs getRetainedOutputs(String attemptId) {
+        return getAttempt(attemptId).getRetainedOutputs();
+    }
+
     private AttemptExchanges getAttempt(String attemptId) {
         return attempts.computeIfAbsent(attemptId, id -> new AttemptExchanges(id, taskWindow));
     }

@@ -1,6 +1,7 @@
 package dev.zaffre.exchange;
 
 import dev.zaffre.memory.Buffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,4 +32,16 @@ public interface FrameSink {
     }
 
     default void close() {}
+
+    /** Flushes all {@code sinks}, and returns a future that completes when any blocked one can continue. */
+    static @Nullable CompletableFuture<?> flushAll(List<FrameSink> sinks) {
+        CompletableFuture<?> blocker = null;
+        for (FrameSink sink : sinks) {
+            CompletableFuture<?> sinkBlocker = sink.flush();
+            if (sinkBlocker != null) {
+                blocker = blocker == null ? sinkBlocker : CompletableFuture.anyOf(blocker, sinkBlocker);
+            }
+        }
+        return blocker;
+    }
 }

@@ -156,12 +156,6 @@ public final class OutputOperator implements Operator {
     }
 
     private void flushSinks() {
-        blocker = null;
-        for (FrameSink sink : sinks) {
-            CompletableFuture<?> sinkBlocker = sink.flush();
-            if (sinkBlocker != null) {
-                blocker = blocker == null ? sinkBlocker : CompletableFuture.anyOf(blocker, sinkBlocker);
-            }
-        }
+        blocker = FrameSink.flushAll(sinks);
     }
 }

@@ -8,8 +8,8 @@ import dev.zaffre.dispatch.ControlMessages.Failure;
 import dev.zaffre.exchange.PeerMonitor;
 import dev.zaffre.transport.Connection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +28,7 @@ final class AttemptPeers {
     private final Connection coordinator;
     private final PeerMonitor monitor;
     private final Map<NodeAddress, Watch> watches = new ConcurrentHashMap<>();
-    private final AtomicBoolean reported = new AtomicBoolean();
+    private final Set<Integer> reportedWorkers = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
     AttemptPeers(String attemptId, Connection coordinator, PeerMonitor monitor) {
@@ -42,10 +42,11 @@ final class AttemptPeers {
     }
 
     /** Returns the same connection for each call, so that frames are never silently lost between two. */
-    Connection getConnection(NodeAddress address, Function<NodeAddress, Connection> connector) {
+    Connection getConnection(int workerIndex, NodeAddress address, Function<NodeAddress, Connection> connector) {
         Watch watch = watches.computeIfAbsent(address, _ -> {
             Connection peer = connector.apply(address);
-            return new Watch(peer, monitor.watch(peer, () -> reportFailure(peer.createCloseException(), address)));
+            return new Watch(
+                    peer, monitor.watch(peer, () -> reportFailure(workerIndex, peer.createCloseException(), address)));
         });
         if (closed) {
             watch.unwatchAction().run();
@@ -53,15 +54,17 @@ final class AttemptPeers {
         return watch.connection();
     }
 
-    /** Tells the coordinator about the first failure before the release. */
-    void reportFailure(ZaffreException failure, @Nullable NodeAddress unreachablePeer) {
-        if (!closed && reported.compareAndSet(false, true)) {
+    /** Tells the coordinator about the first failure of {@code workerIndex} before the release. */
+    void reportFailure(int workerIndex, ZaffreException failure, @Nullable NodeAddress unreachablePeer) {
+        if (!closed
+                && reportedWorkers.size() < ControlMessages.MAX_FAILURE_REPORT_COUNT
+                && reportedWorkers.add(workerIndex)) {
             if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
                 LOGGER.error("A task of {} failed", attemptId, failure);
             }
             coordinator.send(
                     ControlMessages.FAILURE,
-                    new Failure(attemptId, failure.getCode(), failure.getMessage(), unreachablePeer));
+                    new Failure(attemptId, workerIndex, failure.getCode(), failure.getMessage(), unreachablePeer));
         }
     }
 

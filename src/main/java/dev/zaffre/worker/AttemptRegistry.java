@@ -6,7 +6,9 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.AttemptIds;
 import dev.zaffre.dispatch.ControlMessages.Start;
+import dev.zaffre.dispatch.ControlMessages.StragglerSearch;
 import dev.zaffre.dispatch.ControlMessages.Usage;
+import dev.zaffre.dispatch.ControlMessages.WorkerIndexes;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Response;
@@ -15,6 +17,8 @@ import io.netty.buffer.ByteBufUtil;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -41,6 +45,9 @@ final class AttemptRegistry {
         transport.registerHandler(
                 ControlMessages.RELEASE,
                 (_, request, _) -> releaseAttempt(request.attemptId()).thenApply(Response::of));
+        transport.registerHandler(
+                ControlMessages.FIND_STRAGGLERS,
+                (_, search, _) -> findStragglers(search).thenApply(indexes -> Response.of(new WorkerIndexes(indexes))));
         Timers.scheduleRepeatedly(
                 transport.getScheduler(),
                 CHECK_INTERVAL,
@@ -75,7 +82,15 @@ final class AttemptRegistry {
         if (!coordinator.getConnection().isOpen()) {
             var _ = releaseAttempt(start.attemptId());
         }
-        return attempt.whenAccepted();
+        return attempt.whenAcknowledged();
+    }
+
+    private CompletableFuture<Set<Integer>> findStragglers(StragglerSearch search) {
+        Entry entry = entries.get(search.attemptId());
+        return entry == null
+                ? CompletableFuture.failedFuture(new ZaffreException(
+                        ErrorCode.WORKER_LOST, "Attempt " + search.attemptId() + " has not started"))
+                : entry.attempt().findStragglers(Duration.ofNanos(search.timeoutNanos() / 2));
     }
 
     private CompletableFuture<Usage> collectUsage(String attemptId) {
@@ -103,6 +118,10 @@ final class AttemptRegistry {
     /** A start that a slow relay delivers may arrive after the release that went around that relay. */
     private void removeEndedAttempts(CoordinatorSession coordinator) {
         coordinator.evictViews();
+        listAttempts(coordinator, ControlMessages.RETENTION_TIME).stream()
+                .map(entries::get)
+                .filter(Objects::nonNull)
+                .forEach(entry -> entry.attempt().discardRetainedOutputs());
         List<String> attemptIds = listAttempts(coordinator, CHECK_INTERVAL.dividedBy(2));
         if (!attemptIds.isEmpty()) {
             var _ = coordinator

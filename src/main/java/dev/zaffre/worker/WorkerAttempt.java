@@ -1,7 +1,7 @@
 package dev.zaffre.worker;
 
 import dev.zaffre.broadcast.cache.UnreachableSourceException;
-import dev.zaffre.common.Futures;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.AttemptId;
@@ -10,19 +10,20 @@ import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.dispatch.LocalAttempt;
+import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.TaskGroup;
-import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
 import dev.zaffre.dispatch.layout.TaskLayout;
+import dev.zaffre.exchange.RetainedOutputs;
 import dev.zaffre.exchange.SendMode;
-import dev.zaffre.plan.Fragment;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.RequestType;
-import java.util.HashMap;
+import dev.zaffre.transport.TransportException;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's part of one attempt: its own tasks, and its children in the dispatch tree. */
 final class WorkerAttempt {
@@ -33,7 +34,10 @@ final class WorkerAttempt {
     private final AttemptPeers peers;
     private final CompletableFuture<DispatchTree> tree;
     private final CompletableFuture<LocalAttempt> tasks;
-    private final CompletableFuture<Void> acceptance;
+    private final CompletableFuture<WorkerView> view;
+    private final CompletableFuture<Void> ownAcknowledgement = new CompletableFuture<>();
+    private final CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
+    private final CompletableFuture<Void> retentionEnd = new CompletableFuture<>();
 
     /** Passes the start on, and then starts the tasks. Neither waits unless the view or its files have to be fetched. */
     WorkerAttempt(Connection parent, Start start, byte[] spec, CoordinatorSession coordinator, TaskServices services) {
@@ -41,18 +45,31 @@ final class WorkerAttempt {
         this.start = start;
         this.services = services;
         peers = new AttemptPeers(start.attemptId(), coordinator.getConnection(), services.monitor());
-        CompletableFuture<WorkerView> view = coordinator.getView(start.viewId());
-        CompletableFuture<Void> childAcceptance = new CompletableFuture<>();
-        tree = view.thenApply(members -> forwardStart(spec, members, childAcceptance));
+        view = coordinator.getView(start.viewId());
+        tree = view.thenApply(members -> forwardStart(spec, members));
         // A batch of starts leaves for the children before any of its tasks competes for this worker's CPU.
         Executor executor = start.batched() ? parent.getEventLoop() : Runnable::run;
         tasks = tree.thenComposeAsync(_ -> startTasks(AttemptSpec.decode(spec), view.join()), executor);
-        acceptance = Futures.whenAllSucceed(List.of(tasks, childAcceptance));
+        var _ = tasks.exceptionally(failure -> {
+            acknowledgement.completeExceptionally(failure);
+            return null;
+        });
     }
 
-    /** Returns a future that completes when this worker and all below it have started their tasks. */
-    CompletableFuture<Void> whenAccepted() {
-        return acceptance;
+    /** Returns the response to {@link ControlMessages#START}. */
+    CompletableFuture<Void> whenAcknowledged() {
+        return acknowledgement;
+    }
+
+    /** Returns the workers, of this one and those below it, that have not acknowledged the start. */
+    CompletableFuture<Set<Integer>> findStragglers(Duration timeout) {
+        return DispatchTree.uniteWorkers(List.of(
+                tree.thenCompose(children -> children.findStragglers(timeout)),
+                view.thenApply(members -> ownAcknowledgement.isDone() ? Set.of() : Set.of(members.getOwnIndex()))));
+    }
+
+    void discardRetainedOutputs() {
+        retentionEnd.complete(null);
     }
 
     CompletableFuture<Usage> collectUsage() {
@@ -62,6 +79,12 @@ final class WorkerAttempt {
     /** Returns a future that completes when the memory is free here and on all workers below. */
     CompletableFuture<Usage> release() {
         peers.close();
+        if (!acknowledgement.isDone()) {
+            acknowledgement.completeExceptionally(new ZaffreException(
+                    ErrorCode.WORKER_LOST,
+                    "Worker " + services.transport().getSelf().nodeId() + " has released the attempt"));
+        }
+        discardRetainedOutputs();
         CompletableFuture<Usage> own = tasks.thenCompose(started -> {
                     started.cancel();
                     return started.getEnd().thenApply(_ -> started.getUsage());
@@ -73,15 +96,17 @@ final class WorkerAttempt {
         return addUsageOfChildren(ControlMessages.RELEASE, own);
     }
 
-    private DispatchTree forwardStart(byte[] spec, WorkerView view, CompletableFuture<Void> childAcceptance) {
+    private DispatchTree forwardStart(byte[] spec, WorkerView view) {
         DispatchTree children = new DispatchTree(
                 start,
                 view.getOwnIndex(),
                 range -> range.start() + range.toOffset(start.column()),
                 index -> connect(index, view));
-        var _ = children.sendStart(spec).whenComplete((_, failure) -> {
-            var _ = failure == null ? childAcceptance.complete(null) : childAcceptance.completeExceptionally(failure);
-        });
+        var _ = children.sendStart(
+                        spec,
+                        (index, failure) -> peers.reportFailure(
+                                index, failure, failure instanceof TransportException ? view.getAddress(index) : null))
+                .runAfterBoth(ownAcknowledgement, () -> acknowledgement.complete(null));
         if (!children.getChildren().isEmpty()) {
             services.transport().flushBatches();
         }
@@ -94,6 +119,7 @@ final class WorkerAttempt {
             return peers.getCoordinator();
         }
         return peers.getConnection(
+                workerIndex,
                 view.getAddress(workerIndex),
                 workerIndex == start.senderIndex() ? _ -> parent : services.transport()::connect);
     }
@@ -104,25 +130,29 @@ final class WorkerAttempt {
     }
 
     private CompletableFuture<LocalAttempt> startTasks(AttemptSpec spec, WorkerView view) {
-        Map<Integer, CompletableFuture<AssignedSplits>> splitsByFragment = new HashMap<>();
-        for (int fragmentId : spec.layout().scansByFragment().keySet()) {
-            Fragment fragment = spec.layout().fragments().get(fragmentId);
-            splitsByFragment.put(
-                    fragmentId,
-                    view.findSplits(fragment, spec.layout(), services.data().storage()));
-        }
-        return Futures.whenAllSucceed(splitsByFragment.values()).thenApply(_ -> {
-            List<TaskGroup> groups = new TaskLayout(spec.layout())
-                    .listGroups(
-                            view.getOwnIndex(),
-                            fragment -> Objects.requireNonNull(splitsByFragment.get(fragment.id()))
-                                    .join(),
-                            spec.boundsByFragment());
-            return startGroups(groups, spec, view);
-        });
+        BackupSpec backup = spec.backup();
+        RetainedOutputs primaryOutputs =
+                services.host().getRetainedOutputs(backup == null ? start.attemptId() : backup.primaryAttemptId());
+        return AttemptInputs.fetchInputs(spec, view, services.data().storage(), primaryOutputs.isOpen())
+                .thenApply(inputs -> {
+                    List<TaskGroup> groups =
+                            spec.createLayout().listGroups(view.getOwnIndex(), inputs, spec.boundsByFragment());
+                    OutputRetention retention = spec.retainsOutputs() ? retainOutputs(groups, primaryOutputs) : null;
+                    LocalAttempt attempt = startGroups(groups, spec, view, retention);
+                    var _ = (retention == null ? CompletableFuture.completedFuture(null) : retention.whenSourcesEnd())
+                            .thenRun(() -> ownAcknowledgement.complete(null));
+                    return attempt;
+                });
     }
 
-    private LocalAttempt startGroups(List<TaskGroup> groups, AttemptSpec spec, WorkerView view) {
+    private OutputRetention retainOutputs(List<TaskGroup> groups, RetainedOutputs primaryOutputs) {
+        RetainedOutputs outputs = services.host().retainOutputs(start.attemptId());
+        var _ = retentionEnd.thenRun(outputs::discard);
+        return new OutputRetention(groups, outputs, primaryOutputs);
+    }
+
+    private LocalAttempt startGroups(
+            List<TaskGroup> groups, AttemptSpec spec, WorkerView view, @Nullable OutputRetention retention) {
         int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
         services.host().getMemoryArbiter().checkAdmission(spec.workload(), taskCount);
         WorkerBindings bindings = new WorkerBindings(
@@ -130,7 +160,8 @@ final class WorkerAttempt {
                 spec.lookupVersions(),
                 services.data(),
                 index -> connect(index, view),
-                start.batched() ? SendMode.BATCHED : SendMode.IMMEDIATE);
+                start.batched() ? SendMode.BATCHED : SendMode.IMMEDIATE,
+                retention);
         LocalAttempt attempt = services.host()
                 .createAttempt(start.attemptId(), groups, bindings, spec.workload(), spec.getWorkClass(), spec.timed());
         if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
@@ -140,7 +171,10 @@ final class WorkerAttempt {
         }
         var _ = attempt.start().exceptionally(failure -> {
             ZaffreException cause = ZaffreException.from(failure);
-            peers.reportFailure(cause, cause instanceof UnreachableSourceException fetch ? fetch.getSource() : null);
+            peers.reportFailure(
+                    view.getOwnIndex(),
+                    cause,
+                    cause instanceof UnreachableSourceException fetch ? fetch.getSource() : null);
             return null;
         });
         return attempt;

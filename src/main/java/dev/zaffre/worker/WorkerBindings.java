@@ -9,6 +9,7 @@ import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.dispatch.layout.TaskGroup.Destination;
 import dev.zaffre.exchange.AttemptExchanges;
 import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.RetainedOutputs;
 import dev.zaffre.exchange.SendMode;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the tasks of one attempt a worker's data, and {@code connections} to the nodes of their consumers. */
 record WorkerBindings(
@@ -29,8 +31,13 @@ record WorkerBindings(
         LookupVersions lookupVersions,
         DataServices services,
         IntFunction<Connection> connections,
-        SendMode sendMode)
+        SendMode sendMode,
+        @Nullable OutputRetention retention)
         implements NodeBindings {
+    @Override
+    public RetainedOutputs getPrimaryOutputs() {
+        return Objects.requireNonNull(retention).getPrimaryOutputs();
+    }
 
     @Override
     public ScanStep createScan(TaskGroup group, FragmentContext fragment) {
@@ -64,6 +71,9 @@ record WorkerBindings(
                 sinks.add(
                         exchanges.openOutput(connection, destination.firstTaskId() + index, inputIndex, mode, context));
             }
+        }
+        if (retention != null) {
+            retention.wrapSinks(group, taskIndex, sinks);
         }
         return sinks;
     }

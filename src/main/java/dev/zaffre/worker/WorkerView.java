@@ -5,17 +5,10 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Members;
 import dev.zaffre.dispatch.ControlMessages.TableInView;
-import dev.zaffre.dispatch.layout.LayoutSpec;
-import dev.zaffre.dispatch.layout.ScanSpec;
-import dev.zaffre.dispatch.layout.SplitAssignment;
-import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
-import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.WorkerStorage;
 import dev.zaffre.transport.Connection;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -41,17 +34,10 @@ final class WorkerView {
         return members.addresses().get(workerIndex);
     }
 
-    /** Returns this worker's splits of a SOURCE fragment. */
-    CompletableFuture<AssignedSplits> findSplits(Fragment fragment, LayoutSpec layout, WorkerStorage storage) {
-        PlanNode.Scan scan = (PlanNode.Scan) fragment.getSource();
-        ScanSpec spec = Objects.requireNonNull(layout.scansByFragment().get(fragment.id()));
-        if (spec.taskCounts()[getOwnIndex()] == 0) {
-            return CompletableFuture.completedFuture(AssignedSplits.NONE);
-        }
+    /** Returns this worker's splits of the table version that {@code scan} reads. */
+    CompletableFuture<HeldSplits> getHeldSplits(PlanNode.Scan scan, WorkerStorage storage) {
         TableInView table = new TableInView(id, scan.tableName(), scan.tableVersion());
-        return Futures.getOrFetch(splitsByTable, table, () -> fetchSplits(table, storage))
-                .thenApply(splits -> splits.selectSplits(
-                        scan, spec, new SplitAssignment(layout.workers(), getOwnIndex(), Set.of())));
+        return Futures.getOrFetch(splitsByTable, table, () -> fetchSplits(table, storage));
     }
 
     private CompletableFuture<HeldSplits> fetchSplits(TableInView table, WorkerStorage storage) {

@@ -8,7 +8,6 @@ import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec.TableImage;
 import dev.zaffre.plan.JoinType;
@@ -242,16 +241,16 @@ class ImageDirectoryTest {
     }
 
     @Test
-    void aBuildThatHasOutlastedAnOutageGetsNoOtherBuilder() {
+    void aBuildThatKeepsLosingWorkersEndsAfterThreeBuilders() {
         AtomicInteger runCount = new AtomicInteger();
         PlanRunner runner = _ -> {
             runCount.incrementAndGet();
-            return CompletableFuture.failedFuture(new FinalFailure(ErrorCode.WORKER_LOST, "No response to a ping"));
+            return CompletableFuture.failedFuture(new ZaffreException(ErrorCode.WORKER_LOST, "No response to a ping"));
         };
 
         assertThat(cluster.directory.acquire(List.of(table.createSubquerySpec(KEY)), _ -> runner))
                 .isCompletedExceptionally();
-        assertThat(runCount).hasValue(1);
+        assertThat(runCount).hasValue(3);
     }
 
     @Test

@@ -4,11 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.broadcast.PlanRunner;
 import dev.zaffre.common.BlockingTasks;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.FinalFailure;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.QueryOwner;
-import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.storage.TableSnapshot;
 import java.util.List;
@@ -30,13 +26,7 @@ record BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor mon
                 rows.complete(target.getRows().stream()
                         .map(row -> List.of(requireNonNull(row.getFirst())))
                         .toList());
-            } catch (RequiredWorkerLostException e) {
-                // It ends this plan alone. The query that waits for the image can try again.
-                rows.completeExceptionally(new ZaffreException(e.getCode(), e.getMessage()));
-            } catch (ZaffreException e) {
-                // The plan has already waited for the outage to end, so another builder must not wait again.
-                rows.completeExceptionally(
-                        e.getCode() == ErrorCode.WORKER_LOST ? new FinalFailure(e.getCode(), e.getMessage()) : e);
+
             } catch (RuntimeException | Error e) {
                 rows.completeExceptionally(e);
             }

@@ -52,6 +52,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new ViewRegistry(transport, membership, storage::getPlacementVersion),
                 new AttemptPlanner(storage, configuration),
                 new AttemptRunner(transport, host, membership),
+                new Hedging(configuration, metrics),
                 memoryShortage,
                 new AdmissionController(configuration, memoryShortage));
         storage.setVersionPreparer(this::prepareImages);

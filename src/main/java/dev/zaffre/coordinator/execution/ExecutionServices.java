@@ -14,5 +14,6 @@ record ExecutionServices(
         ViewRegistry views,
         AttemptPlanner planner,
         AttemptRunner attempts,
+        Hedging hedging,
         MemoryShortage memoryShortage,
         AdmissionController admission) {}

@@ -13,6 +13,7 @@ import dev.zaffre.coordinator.scheduling.LayoutRequest;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
+import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
@@ -24,19 +25,39 @@ import dev.zaffre.storage.Split;
 import dev.zaffre.storage.TableSnapshot;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Runs one plan to its end, in as many attempts as that takes. It waits, so it runs on a virtual thread. */
+/**
+ * One stage of a query: the plan of its result, or of an image that another stage awaits. It is a state machine that runs
+ * attempts until one completes or its {@link RetryPolicy} gives up. It waits, so it runs on a virtual thread.
+ */
 final class PlanExecution {
     /** A suspended query resumes after this time even without a fetch, because its client may wait for SPOOLED. */
     private static final Duration MAX_SUSPENSION = Duration.ofSeconds(30);
 
     private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(50);
+
+    /** A final failure leaves any state by an exception. */
+    private enum State {
+        /** The stages that build its images run. Next: SAMPLING or BACKING_OFF. */
+        AWAITING_IMAGES,
+        /** An attempt samples the keys of a range output. Next: SAMPLING, RUNNING or BACKING_OFF. */
+        SAMPLING,
+        /** Next: FINISHED, BACKING_OFF or SUSPENDED. */
+        RUNNING,
+        /** Next: AWAITING_IMAGES. */
+        BACKING_OFF,
+        /** It holds no worker until its client needs rows. Next: AWAITING_IMAGES. */
+        SUSPENDED,
+        FINISHED
+    }
 
     private final QueryPlan plan;
     private final TableSnapshot tables;
@@ -45,17 +66,19 @@ final class PlanExecution {
     private final PlanMonitor monitor;
     private final PlanImages images;
     private final Map<Integer, List<List<Literal>>> samplesByFragment = new HashMap<>();
-    private final RetryPolicy retries = new RetryPolicy(System::nanoTime);
+    private final RetryPolicy retries;
     private final PlanAdmission admission;
-    private final boolean isInteractive;
+    private final boolean buildsImage;
     private long queuedSinceNanos = System.nanoTime();
-    private volatile long attemptStartNanos;
+    private long attemptStartNanos;
+    private Duration backoff = Duration.ZERO;
     private Runnable planCheck = () -> {};
     private boolean wasSuspended;
+    private boolean wasRejected;
     private boolean needsCurrentView;
 
-    /** Completes when the workers have accepted the next attempt; it releases the permit of a retry. */
-    private CompletableFuture<Void> acceptance = new CompletableFuture<>();
+    /** Completes when the workers have acknowledged the next attempt; it releases the permit of a retry. */
+    private CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
 
     PlanExecution(
             QueryPlan plan, TableSnapshot tables, ExecutionServices services, QueryScope scope, PlanMonitor monitor) {
@@ -65,9 +88,10 @@ final class PlanExecution {
         this.scope = scope;
         this.monitor = monitor;
         images = new PlanImages(plan.images(), services, scope, monitor);
+        buildsImage = plan.fragments().stream().anyMatch(fragment -> fragment.requiredWorkerId() != null);
+        retries = new RetryPolicy(System::nanoTime, !buildsImage);
         int workerCount = services.views().getView(false).getMembers().size();
         admission = services.admission().admitPlan(plan, tables, scope.getOwner(), workerCount);
-        isInteractive = admission.getWorkload().interactive();
     }
 
     Workload getWorkload() {
@@ -79,74 +103,92 @@ final class PlanExecution {
         admission.checkCapacity();
     }
 
-    /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
-    void run(ResultTarget target) {
-        run(target, () -> {});
-    }
-
     /** {@code checkPlan} runs before each attempt and after each failure. Its exception ends the execution. */
     void run(ResultTarget target, Runnable checkPlan) {
         planCheck = checkPlan;
+        run(target);
+    }
+
+    /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
+    void run(ResultTarget target) {
         try {
-            while (true) {
-                attemptStartNanos = System.nanoTime();
-                try {
-                    scope.checkCancellation();
-                    sampleRanges();
-                    runAttempt(new LayoutRequest(narrowScans(), tables, listRemainingSplits(target)), target, monitor);
-                    return;
-                } catch (ZaffreException failure) {
-                    acceptance.completeExceptionally(failure);
-                    // A worker may be lost between the last row and the release.
-                    if (target.isComplete()) {
-                        return;
-                    }
-                    planCheck.run();
-                    if (failure instanceof SuspensionException) {
-                        suspendUntilAwaited(target);
-                    } else {
-                        prepareRetry(failure, retries.getBackoff(failure, getTimeSince(attemptStartNanos)), target);
-                    }
-                }
+            for (State state = State.AWAITING_IMAGES; state != State.FINISHED; ) {
+                scope.checkCancellation();
+                state = switch (state) {
+                    case AWAITING_IMAGES -> awaitImages();
+                    case SAMPLING -> sampleNextRange();
+                    case RUNNING -> runPlan(target);
+                    case BACKING_OFF -> backOff(target);
+                    case SUSPENDED -> suspendUntilAwaited(target);
+                    case FINISHED -> State.FINISHED;
+                };
             }
         } finally {
-            acceptance.complete(null);
+            acknowledgement.complete(null);
             images.releaseLease();
         }
     }
 
-    private QueryPlan narrowScans() {
+    private State awaitImages() {
+        long startNanos = System.nanoTime();
+        try {
+            var _ = images.acquireDescriptors();
+            return State.SAMPLING;
+        } catch (ZaffreException failure) {
+            recordFailure(failure);
+            backoff = retries.getImageBackoff(failure, getTimeSince(startNanos));
+            return State.BACKING_OFF;
+        }
+    }
+
+    private State sampleNextRange() {
+        for (Fragment fragment : plan.fragments()) {
+            if (fragment.output() instanceof Output.Range range && !samplesByFragment.containsKey(fragment.id())) {
+                LayoutRequest request = RangeSample.createRequest(fragment, range.order(), tables);
+                List<Type> keyTypes = request.plan().getRoot().root().getOutputTypes();
+                CollectingTarget sample = new CollectingTarget(keyTypes);
+                State next = runAttempts(request, sample, new PlanMonitor(false));
+                if (next != State.FINISHED) {
+                    return next;
+                }
+                samplesByFragment.put(fragment.id(), RangeSample.toLiterals(keyTypes, sample.getRows()));
+                return State.SAMPLING;
+            }
+        }
+        return State.RUNNING;
+    }
+
+    private State runPlan(ResultTarget target) {
         Map<Integer, ImageDescriptor> descriptors = images.acquireDescriptors();
-        return new SubqueryBounds(
+        QueryPlan narrowedPlan = new SubqueryBounds(
                         imageId ->
                                 Objects.requireNonNull(descriptors.get(imageId)).bounds(),
                         tables::countCandidateRows)
                 .narrowScans(plan);
+        return runAttempts(new LayoutRequest(narrowedPlan, tables, listRemainingSplits(target)), target, monitor);
     }
 
-    private void prepareRetry(ZaffreException failure, Duration backoff, ResultTarget target) {
-        boolean wasRejected = failure.getCode() == ErrorCode.BUSY;
-        needsCurrentView =
-                failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT;
-        if (!wasRejected) {
+    private State backOff(ResultTarget target) {
+        scope.countRetry();
+        target.prepareRetry();
+        acknowledgement.complete(null);
+        acknowledgement = new CompletableFuture<>();
+        if (wasRejected) {
+            // The rejection of a suspended query whose client is still idle must not suspend other queries.
+            if (!wasSuspended || target.isAwaited()) {
+                services.memoryShortage().recordRejection(isInteractive(), getTimeSince(queuedSinceNanos));
+            }
+            scope.await(admission.awaitRetry(acknowledgement));
+        } else {
             // The lost worker may have held the only copy of an image.
             images.releaseLease();
             queuedSinceNanos = System.nanoTime();
         }
-        scope.countRetry();
-        target.prepareRetry();
-        // Queries with idle clients must not suspend each other in turn.
-        if (wasRejected && (!wasSuspended || target.isAwaited())) {
-            services.memoryShortage().recordRejection(isInteractive, getTimeSince(queuedSinceNanos));
-        }
-        acceptance = new CompletableFuture<>();
-        if (wasRejected) {
-            scope.await(admission.awaitRetry(acceptance));
-        }
         scope.sleep(backoff);
+        return State.AWAITING_IMAGES;
     }
 
-    private void suspendUntilAwaited(ResultTarget target) {
+    private State suspendUntilAwaited(ResultTarget target) {
         wasSuspended = true;
         images.releaseLease();
         scope.countRetry();
@@ -156,66 +198,96 @@ final class PlanExecution {
             scope.sleep(FETCH_POLL_INTERVAL);
         }
         queuedSinceNanos = System.nanoTime();
+        return State.AWAITING_IMAGES;
     }
 
-    private void sampleRanges() {
-        for (Fragment fragment : plan.fragments()) {
-            if (fragment.output() instanceof Output.Range range && !samplesByFragment.containsKey(fragment.id())) {
-                LayoutRequest request = RangeSample.createRequest(fragment, range.order(), tables);
-                List<Type> keyTypes = request.plan().getRoot().root().getOutputTypes();
-                CollectingTarget sample = new CollectingTarget(keyTypes);
-                runAttempt(request, sample, new PlanMonitor(false));
-                samplesByFragment.put(fragment.id(), RangeSample.toLiterals(keyTypes, sample.getRows()));
-            }
-        }
-    }
-
-    private void runAttempt(LayoutRequest request, ResultTarget target, PlanMonitor attemptMonitor) {
-        Map<Integer, ImageDescriptor> descriptors = images.acquireDescriptors();
+    /** Runs a primary attempt and its backups, and returns FINISHED, BACKING_OFF or SUSPENDED. */
+    private State runAttempts(LayoutRequest request, ResultTarget target, PlanMonitor attemptMonitor) {
+        AttemptPlacement placement;
+        AttemptOutcome outcome;
         try (Permit permit = admission.requestPermit()) {
             scope.await(permit.whenGranted());
             attemptStartNanos = System.nanoTime();
-            Attempt.Request attempt = prepareAttempt(request, descriptors, target, permit, attemptMonitor);
+            // The builder of an image may have joined after the last view was made.
+            placement = placeAttempt(request, services.views().getView(needsCurrentView || buildsImage));
+            if (request.plan().requiresWorkers()) {
+                services.storage().requireCurrentCatalog();
+            }
+            retries.recordAttempt(placement.workers());
+            AttemptSpec spec = createSpec(request.plan(), placement, attemptMonitor.isTimed());
             planCheck.run();
-            services.attempts().run(attempt, scope);
+            outcome = new AttemptGroup(services, placement, spec, createOwner(request, target, permit))
+                    .run(retries, scope, attemptMonitor);
+        } catch (ZaffreException failure) {
+            return handleFailure(failure, null);
         }
+        // A worker may be lost between the last row and the release.
+        return switch (target.isComplete() ? new AttemptOutcome.Completed() : outcome) {
+            case AttemptOutcome.Completed _ -> State.FINISHED;
+            case AttemptOutcome.Suspended _ -> State.SUSPENDED;
+            case AttemptOutcome.Rescheduled _ -> {
+                retries.recordRescheduling();
+                wasRejected = false;
+                backoff = Duration.ZERO;
+                yield State.BACKING_OFF;
+            }
+            case AttemptOutcome.Failed(ZaffreException failure, int workerIndex) ->
+                handleFailure(
+                        failure,
+                        workerIndex == WorkerStates.NO_WORKER
+                                ? null
+                                : placement.view().getMembers().get(workerIndex).getId());
+        };
     }
 
-    private Attempt.Request prepareAttempt(
-            LayoutRequest request,
-            Map<Integer, ImageDescriptor> descriptors,
-            ResultTarget target,
-            Permit permit,
-            PlanMonitor attemptMonitor) {
-        // A required worker may have joined after the last view was made.
-        boolean hasRequiredWorker = plan.fragments().stream().anyMatch(fragment -> fragment.requiredWorkerId() != null);
-        ClusterView view = services.views().getView(needsCurrentView || hasRequiredWorker);
-        AttemptPlacement placement = services.planner().placeAttempt(request, view, isInteractive);
-        if (request.plan().requiresWorkers()) {
-            services.storage().requireCurrentCatalog();
+    private State handleFailure(ZaffreException failure, @Nullable String workerId) {
+        recordFailure(failure);
+        backoff = retries.getBackoff(failure, workerId, getTimeSince(attemptStartNanos));
+        return State.BACKING_OFF;
+    }
+
+    private void recordFailure(ZaffreException failure) {
+        acknowledgement.completeExceptionally(failure);
+        planCheck.run();
+        wasRejected = failure.getCode() == ErrorCode.BUSY;
+        needsCurrentView =
+                failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT;
+    }
+
+    private AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view) {
+        Set<String> avoidedIds = new HashSet<>(retries.getFaultyWorkerIds());
+        // A penalty must not leave work on a faulty or unresponsive worker, so only a first attempt observes it.
+        if (isInteractive() && scope.getRetryCount() == 0) {
+            avoidedIds.addAll(services.hedging()
+                    .penalties()
+                    .selectAvoidedWorkers(view.getMembers().size(), System.nanoTime()));
         }
+        plan.fragments().forEach(fragment -> avoidedIds.remove(fragment.requiredWorkerId()));
+        return services.planner().placeAttempt(request, view, avoidedIds, isInteractive());
+    }
+
+    private AttemptSpec createSpec(QueryPlan attemptPlan, AttemptPlacement placement, boolean isTimed) {
         TaskLayout layout = placement.layout();
-        retries.recordAttempt(placement.workers());
         LookupVersions lookupVersions = scope.await(services.lookupVersions()
-                .fetchVersions(request.plan(), placement.workers().size()));
-        AttemptSpec spec = new AttemptSpec(
+                .fetchVersions(attemptPlan, placement.workers().size()));
+        return new AttemptSpec(
                 layout.getSpec(),
                 chooseBounds(layout),
-                descriptors,
+                images.acquireDescriptors(),
                 lookupVersions,
                 admission.getWorkload(),
-                attemptMonitor.isTimed());
-        Attempt.Owner owner = new Attempt.Owner(
-                attemptMonitor,
-                acceptance,
-                context -> new CoverageCheck(
-                        new PermitReleasingSink(target.openSink(context), permit),
-                        request.plan().fragments(),
-                        layout.getSpec().scansByFragment()),
-                () -> retries.allowsMove(getTimeSince(attemptStartNanos))
-                        && target.isRetrySafe()
-                        && canAvoidSilentWorkers(request));
-        return new Attempt.Request(placement, spec, owner);
+                isTimed,
+                !isTimed && services.hedging().isHedged(attemptPlan, admission.getWorkload()),
+                null);
+    }
+
+    private AttemptGroup.Owner createOwner(LayoutRequest request, ResultTarget target, Permit permit) {
+        return new AttemptGroup.Owner(
+                context -> new PermitReleasingSink(target.openSink(context), permit),
+                acknowledgement,
+                () -> retries.allowsRescheduling(getTimeSince(attemptStartNanos))
+                        && canAvoidUnresponsiveWorkers(request)
+                        && target.isRetrySafe());
     }
 
     private Map<Integer, List<List<Literal>>> chooseBounds(TaskLayout layout) {
@@ -228,10 +300,14 @@ final class PlanExecution {
                                 layout.countPartitions(fragment))));
     }
 
-    private boolean canAvoidSilentWorkers(LayoutRequest request) {
+    private boolean canAvoidUnresponsiveWorkers(LayoutRequest request) {
         try {
             ClusterView view = services.views().getView(false);
-            return services.planner().placeAttempt(request, view, isInteractive).workers().stream()
+            return services
+                    .planner()
+                    .placeAttempt(request, view, retries.getFaultyWorkerIds(), isInteractive())
+                    .workers()
+                    .stream()
                     .allMatch(WorkerSession::isHealthy);
         } catch (ZaffreException e) {
             return e instanceof RequiredWorkerLostException;
@@ -251,6 +327,10 @@ final class PlanExecution {
                 splits.stream()
                         .filter(split -> !completeIds.contains(split.id()))
                         .toList());
+    }
+
+    private boolean isInteractive() {
+        return admission.getWorkload().interactive();
     }
 
     private static Duration getTimeSince(long startNanos) {

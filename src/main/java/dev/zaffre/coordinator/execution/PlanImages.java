@@ -2,7 +2,6 @@ package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageLease;
-import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec;
 import java.util.List;
@@ -53,13 +52,7 @@ final class PlanImages {
         } catch (ZaffreException failure) {
             acquisition.cancel(false);
             var _ = acquisition.thenAccept(ImageLease::close);
-            // A build that took this long has made its own retries. A query that joined a shared one late tries again.
-            if (System.nanoTime() - startNanos >= RetryPolicy.MAX_OUTAGE.toNanos()) {
-                throw new FinalFailure(failure.getCode(), failure.getMessage());
-            }
-            throw failure instanceof FinalFailure
-                    ? new ZaffreException(failure.getCode(), failure.getMessage())
-                    : failure;
+            throw failure;
         }
     }
 }

@@ -47,8 +47,16 @@ final class QueryScope {
 
     void checkCancellation() {
         if (cancellation.isDone()) {
-            throw new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled");
+            throw createCancellation();
         }
+    }
+
+    static ZaffreException createCancellation() {
+        return new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled");
+    }
+
+    void addCancellationListener(Runnable listener) {
+        var _ = cancellation.thenRun(listener);
     }
 
     void countRetry() {

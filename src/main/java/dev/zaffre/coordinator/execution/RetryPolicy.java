@@ -4,25 +4,33 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
-import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides, for the failures of one plan's attempts in turn, whether and when to try again. */
+/**
+ * Decides, for the outcomes of one stage's attempts in turn, whether and when to try again. A stage that builds an image
+ * passes outages on to the stages that wait for the image, so a query has one outage timer however deep its stages nest.
+ */
 final class RetryPolicy {
     /** How long a query waits for a worker or a file to come back. With the lease timeout before it, it stays below 30 s. */
-    static final Duration MAX_OUTAGE = Duration.ofSeconds(16);
+    private static final Duration MAX_OUTAGE = Duration.ofSeconds(16);
     /** An attempt that ran this long shows that the cluster works, so its failure starts a new outage. */
     private static final Duration HEALTHY_RUN_TIME = Duration.ofSeconds(15);
 
     private static final int MIN_ATTEMPT_COUNT = 4;
     private static final int MAX_CORRUPTION_COUNT = 3;
-    private static final int MAX_MOVE_COUNT = 2;
+    private static final int MAX_RESCHEDULE_COUNT = 2;
+
+    /** Each failure may take the store's timeout, and a query must fail within 30 s if the store is down. */
+    private static final int MAX_LOOKUP_RETRY_COUNT = 2;
+
     private static final long MAX_BACKOFF_MILLIS = 250;
 
     /** If one of these is lost or cut off, that is a new fault, which starts a new outage. */
@@ -38,20 +46,49 @@ final class RetryPolicy {
     private int failureCount;
     private int corruptionCount;
     private @Nullable ZaffreException corruption;
-    private final AtomicInteger moveCount = new AtomicInteger();
+    private int rescheduleCount;
+    private int lookupRetryCount;
+    private final boolean waitsForOutages;
+    private final Set<String> faultyWorkerIds = new HashSet<>();
 
     /** {@code clock} gives System.nanoTime. */
-    RetryPolicy(LongSupplier clock) {
+    RetryPolicy(LongSupplier clock, boolean waitsForOutages) {
         this.clock = clock;
+        this.waitsForOutages = waitsForOutages;
+    }
+
+    /** Returns whether another worker may succeed with the work that caused {@code failure} on one. */
+    static boolean isWorkerFault(ZaffreException failure) {
+        return switch (failure.getCode()) {
+            case WORKER_LOST, BUSY, DISK_FULL, LOOKUP_FAILED, DATA_CORRUPT, DATA_UNAVAILABLE -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether a backup may repeat the work that a worker fault has ended. */
+    boolean allowsBackup(ZaffreException failure) {
+        return failure.getCode() != ErrorCode.LOOKUP_FAILED || lookupRetryCount < MAX_LOOKUP_RETRY_COUNT;
+    }
+
+    void recordBackup(ZaffreException failure) {
+        lookupRetryCount += failure.getCode() == ErrorCode.LOOKUP_FAILED ? 1 : 0;
     }
 
     /**
-     * Returns whether the current attempt may be abandoned because a worker is silent. Under overload every worker is
-     * silent at times and each move adds load, so after a few moves the attempt waits until the worker is dropped. Any
-     * thread may call this.
+     * Returns whether the current attempt may be abandoned because a worker is unresponsive. Under overload every worker
+     * is at times, and each new attempt adds load, so after a few the attempt waits until the worker is dropped.
      */
-    boolean allowsMove(Duration runTime) {
-        return moveCount.get() < MAX_MOVE_COUNT || runTime.compareTo(HEALTHY_RUN_TIME) > 0;
+    boolean allowsRescheduling(Duration runTime) {
+        return rescheduleCount < MAX_RESCHEDULE_COUNT || runTime.compareTo(HEALTHY_RUN_TIME) > 0;
+    }
+
+    void recordRescheduling() {
+        rescheduleCount++;
+    }
+
+    /** Returns the workers whose disk or lookups have failed this stage. */
+    Set<String> getFaultyWorkerIds() {
+        return faultyWorkerIds;
     }
 
     /** An attempt on a worker that has joined during the outage ends that outage. */
@@ -64,21 +101,39 @@ final class RetryPolicy {
         workers.stream().filter(WorkerSession::isResponsive).forEach(usedWorkers::add);
     }
 
-    /** Returns the time to wait before the next attempt, or throws the error of the query. */
-    Duration getBackoff(ZaffreException failure, Duration runTime) {
-        if (failure instanceof FinalFailure || failure instanceof RequiredWorkerLostException) {
+    /** Returns the time to wait after {@code failure} of {@code workerId}, if known, or throws the error of the stage. */
+    Duration getBackoff(ZaffreException failure, @Nullable String workerId, Duration runTime) {
+        if (failure instanceof FinalFailure) {
             throw failure;
         }
-        if (failure instanceof SilentWorkerException) {
-            moveCount.incrementAndGet();
+        ErrorCode code = failure.getCode();
+        if (code == ErrorCode.BUSY) {
+            return handleRejection();
+        }
+        if ((code == ErrorCode.DISK_FULL || code == ErrorCode.LOOKUP_FAILED) && tryAvoidWorker(failure, workerId)) {
             return Duration.ZERO;
         }
-        return switch (failure.getCode()) {
-            case BUSY -> handleRejection();
-            case DATA_CORRUPT -> handleCorruption(failure);
-            case DATA_UNAVAILABLE, WORKER_LOST -> handleOutage(failure, runTime);
-            default -> throw failure;
-        };
+        if (waitsForOutages && code == ErrorCode.DATA_CORRUPT) {
+            return handleCorruption(failure);
+        }
+        if (waitsForOutages && (code == ErrorCode.DATA_UNAVAILABLE || code == ErrorCode.WORKER_LOST)) {
+            return handleOutage(failure, runTime);
+        }
+        throw failure;
+    }
+
+    /** Like {@link #getBackoff}, for an image. A long {@code waitTime} may consist of failed builds, so it ends no outage. */
+    Duration getImageBackoff(ZaffreException failure, Duration waitTime) {
+        return getBackoff(failure, null, Collections.min(List.of(waitTime, HEALTHY_RUN_TIME)));
+    }
+
+    /** A worker that fails although it is avoided has work that no other can do. */
+    private boolean tryAvoidWorker(ZaffreException failure, @Nullable String workerId) {
+        if (workerId == null || !allowsBackup(failure)) {
+            return false;
+        }
+        recordBackup(failure);
+        return faultyWorkerIds.add(workerId);
     }
 
     /** The workers and files of a rejected attempt were all there, so any outage has ended. {@link PlanAdmission} paces these. */

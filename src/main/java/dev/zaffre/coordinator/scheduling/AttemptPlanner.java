@@ -3,7 +3,6 @@ package dev.zaffre.coordinator.scheduling;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import dev.zaffre.dispatch.layout.ScanSpec;
@@ -21,6 +20,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -46,21 +46,20 @@ public final class AttemptPlanner {
     }
 
     /** In a tree, the {@code small} attempts of a burst share their relays, so that their messages can share packets. */
-    public AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view, boolean small) {
-        LayoutSpec spec = createSpec(request, view);
+    public AttemptPlacement placeAttempt(
+            LayoutRequest request, ClusterView view, Set<String> avoidedWorkerIds, boolean small) {
+        LayoutSpec spec = createSpec(request, view, avoidedWorkerIds);
         boolean batched = small && view.getMembers().size() > limits.fanIn();
         LayoutSpec dispatchSpec = batched ? spec.withSeed(burstSeeds.getSeed()) : spec;
         // The rows of several shuffles would overload one column.
         boolean hasShuffle =
                 spec.fragments().stream().anyMatch(fragment -> fragment.placement() == Placement.PARTITIONED);
         TaskLayout layout = new TaskLayout(hasShuffle ? spec : dispatchSpec);
-        List<WorkerSession> workers =
-                layout.findWorkers().stream().mapToObj(view.getMembers()::get).toList();
-        return new AttemptPlacement(view, layout, workers, dispatchSpec, batched);
+        return new AttemptPlacement(view, layout, dispatchSpec, batched);
     }
 
-    private LayoutSpec createSpec(LayoutRequest request, ClusterView view) {
-        WorkerStates workers = view.captureStates(request.plan().requiresWorkers());
+    private LayoutSpec createSpec(LayoutRequest request, ClusterView view, Set<String> avoidedWorkerIds) {
+        WorkerStates workers = view.captureStates(request.plan().requiresWorkers(), avoidedWorkerIds);
         Map<Integer, ScanSpec> scans = new HashMap<>();
         Map<Integer, Integer> requiredWorkers = new HashMap<>();
         for (Fragment fragment : request.plan().fragments()) {

@@ -11,7 +11,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -62,17 +64,19 @@ public final class ClusterView {
         return indexesById.getOrDefault(workerId, WorkerStates.NO_WORKER);
     }
 
-    /** Returns the present state of the members. If none is healthy, all that are connected count as healthy. */
-    WorkerStates captureStates(boolean requiresWorker) {
+    /** Returns the present state of the members. If all are unhealthy or avoided, all that are connected count as healthy. */
+    WorkerStates captureStates(boolean requiresWorker, Set<String> avoidedWorkerIds) {
+        Predicate<WorkerSession> isPreferred =
+                member -> member.isHealthy() && !avoidedWorkerIds.contains(member.getId());
         byte[] shares = new byte[members.size()];
         byte[] taskLimits = new byte[members.size()];
-        boolean hasHealthyMember = members.stream().anyMatch(WorkerSession::isHealthy);
+        boolean hasHealthyMember = members.stream().anyMatch(isPreferred);
         long nowNanos = System.nanoTime();
         for (int index = 0; index < shares.length; index++) {
             WorkerSession member = members.get(index);
             if (!member.getConnection().isOpen()) {
                 shares[index] = WorkerStates.LOST;
-            } else if (!hasHealthyMember || member.isHealthy()) {
+            } else if (!hasHealthyMember || isPreferred.test(member)) {
                 shares[index] =
                         (byte) Math.max(1, WorkerStates.FULL_SHARE * member.getShare(medianJoinNanos, nowNanos));
             }

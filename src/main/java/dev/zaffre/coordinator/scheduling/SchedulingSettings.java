@@ -50,7 +50,21 @@ public final class SchedulingSettings {
             "While a query has waited this long for its turn to run, new queries of its size class are BUSY.",
             "1m");
 
+    public static final Setting<HedgingMode> HEDGING = Setting.ofEnum(
+            "query.hedging",
+            "Whether replicas repeat the work of a late or failed worker for an interactive query. always is for tests: it hedges every query.",
+            HedgingMode.ON);
+
+    public static final Setting<Integer> HEDGE_BUDGET = Setting.ofInteger(
+            "query.hedge_budget",
+            "The percentage of interactive queries that a coordinator may hedge, beyond a burst of 100.",
+            1,
+            100,
+            _ -> 5);
+
     public static final List<Setting<?>> ALL = List.of(
+            HEDGING,
+            HEDGE_BUDGET,
             MAX_QUEUE_WAIT,
             RUNNING_SMALL_QUERIES,
             RUNNING_LARGE_QUERIES,

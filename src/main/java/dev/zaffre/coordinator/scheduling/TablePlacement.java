@@ -1,14 +1,18 @@
 package dev.zaffre.coordinator.scheduling;
 
 import dev.zaffre.dispatch.layout.FileCopies;
+import dev.zaffre.dispatch.layout.ScanSpec;
+import dev.zaffre.dispatch.layout.SplitAssignment;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.storage.Split;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,29 @@ final class TablePlacement {
 
     List<FileCopies> listFiles(int workerIndex) {
         return filesByWorker.get(workerIndex);
+    }
+
+    /** Returns the workers that may read splits of {@code scan} under {@code assignment}; absent if a file has none. */
+    @Nullable
+    Set<Integer> findReplicas(ScanSpec scan, SplitAssignment assignment) {
+        BitSet splitIds = scan.splitIds() == null ? null : BitSet.valueOf(scan.splitIds());
+        Set<List<Integer>> holderLists = listFiles(assignment.primaryIndex()).stream()
+                .filter(file -> splitIds == null
+                        || file.listSplits().stream()
+                                .anyMatch(split -> splitIds.get(split.id())
+                                        && assignment.workers().chooseHolder(file.holders(), split)
+                                                == assignment.primaryIndex()))
+                .map(FileCopies::holders)
+                .collect(Collectors.toSet());
+        Set<Integer> replicas = new HashSet<>();
+        for (List<Integer> holders : holderLists) {
+            List<Integer> fileReplicas = assignment.listReplicas(holders);
+            if (fileReplicas.isEmpty()) {
+                return null;
+            }
+            replicas.addAll(fileReplicas);
+        }
+        return replicas;
     }
 
     List<Integer> listHolders(long fileId) {

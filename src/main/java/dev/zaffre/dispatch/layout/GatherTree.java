@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Connects {@code producers} to one task, through inner nodes if that task would have too many streams. */
-record GatherTree(TaskLayout layout, List<GroupDraft> producers, GroupDraft consumer) {
+record GatherTree(TaskLayout layout, List<TaskGroupBuilder> producers, TaskGroupBuilder consumer) {
     /** With more rows than this in each stream, the bytes cost the coordinator more than the streams do. */
     private static final long MAX_FORWARDED_ROWS_PER_STREAM = 1_000;
 
@@ -18,11 +18,11 @@ record GatherTree(TaskLayout layout, List<GroupDraft> producers, GroupDraft cons
         Output output = fragment.output() instanceof Output.Gather ? new Output.Gather(null) : fragment.output();
         WorkerGrid grid = layout.getSpec().getGrid();
         PlanNode innerChain = chooseInnerChain(fragment, grid);
-        List<GroupDraft> level = producers;
+        List<TaskGroupBuilder> level = producers;
         for (int depth = Math.max(1, grid.getMaxDepth()); innerChain != null && depth > 0; depth--) {
-            if (GroupDraft.countTasks(level) > grid.countRanges(depth)) {
-                List<GroupDraft> parents = new ArrayList<>();
-                GroupDraft.groupByRange(level, grid, depth)
+            if (TaskGroupBuilder.countTasks(level) > grid.countRanges(depth)) {
+                List<TaskGroupBuilder> parents = new ArrayList<>();
+                TaskGroupBuilder.groupByRange(level, grid, depth)
                         .forEach((range, children) -> parents.add(addParent(range, children, innerChain, output)));
                 level = parents;
             }
@@ -46,14 +46,15 @@ record GatherTree(TaskLayout layout, List<GroupDraft> producers, GroupDraft cons
         };
     }
 
-    private GroupDraft addParent(Range range, List<GroupDraft> children, PlanNode innerChain, Output output) {
-        if (GroupDraft.countTasks(children) == 1) {
+    private TaskGroupBuilder addParent(
+            Range range, List<TaskGroupBuilder> children, PlanNode innerChain, Output output) {
+        if (TaskGroupBuilder.countTasks(children) == 1) {
             return children.getFirst();
         }
         LayoutSpec spec = layout.getSpec();
         int workerIndex =
                 consumer.workerIndex == TaskLayout.COORDINATOR ? spec.findHead(range) : spec.findWorker(range, 0);
-        GroupDraft parent = layout.addDraft(workerIndex, 1, children.getFirst().fragment, innerChain);
+        TaskGroupBuilder parent = layout.addGroup(workerIndex, 1, children.getFirst().fragment, innerChain);
         new Hop(output, List.of(parent)).connect(children);
         return parent;
     }

@@ -14,15 +14,19 @@ import java.util.stream.IntStream;
  * @param firstPartition the range partition that the first consumer task starts at
  * @param partitionsPerTask how many consecutive range partitions each consumer task gets
  */
-record Hop(Output output, List<GroupDraft> consumers, long hashSeed, int firstPartition, int partitionsPerTask) {
+record Hop(Output output, List<TaskGroupBuilder> consumers, long hashSeed, int firstPartition, int partitionsPerTask) {
     /** The rows of all tasks go to {@code consumers} as {@code output} prescribes. */
-    Hop(Output output, List<GroupDraft> consumers) {
+    Hop(Output output, List<TaskGroupBuilder> consumers) {
         this(output, consumers, 0, 0, 1);
     }
 
-    void connect(List<GroupDraft> producers) {
+    Hop withConsumers(List<TaskGroupBuilder> otherConsumers) {
+        return new Hop(output, otherConsumers, hashSeed, firstPartition, partitionsPerTask);
+    }
+
+    void connect(List<TaskGroupBuilder> producers) {
         int inputIndex = 0;
-        for (GroupDraft producer : producers) {
+        for (TaskGroupBuilder producer : producers) {
             producer.setOutput(this, inputIndex);
             inputIndex += producer.taskCount;
         }
@@ -32,16 +36,16 @@ record Hop(Output output, List<GroupDraft> consumers, long hashSeed, int firstPa
             case Output.Concatenate _ -> new Input(streamCount, InputOrder.SEQUENTIAL, List.of());
             default -> new Input(streamCount, InputOrder.ARRIVAL, List.of());
         };
-        consumers.forEach(consumer -> consumer.setInput(input));
+        consumers.forEach(consumer -> consumer.setInput(input, this, producers));
     }
 
     /** Returns the route of one producer; {@code rangeBounds} are those between all partitions of a range output. */
     Route toRoute(int firstInputIndex, List<List<Literal>> rangeBounds) {
         int boundCount =
-                output instanceof Output.Range && !rangeBounds.isEmpty() ? GroupDraft.countTasks(consumers) : 1;
+                output instanceof Output.Range && !rangeBounds.isEmpty() ? TaskGroupBuilder.countTasks(consumers) : 1;
         return new Route(
                 output,
-                consumers.stream().map(GroupDraft::toDestination).toList(),
+                consumers.stream().map(TaskGroupBuilder::toDestination).toList(),
                 firstInputIndex,
                 hashSeed,
                 IntStream.range(1, boundCount)

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * pair of workers, or overload a few reducers. Rows then take two hops in the {@link WorkerGrid}: along their row to a
  * relay, which combines them if it can, and along the relay's column to their reducer.
  */
-record Shuffle(TaskLayout layout, List<GroupDraft> producers, Fragment fragment) {
+record Shuffle(TaskLayout layout, List<TaskGroupBuilder> producers, Fragment fragment) {
     /** Differs from the seeds of the first hop and of hash tables. */
     private static final long SECOND_HOP_SEED = 0x5bd1e995;
 
@@ -25,13 +25,13 @@ record Shuffle(TaskLayout layout, List<GroupDraft> producers, Fragment fragment)
     private static final int MAX_WORKERS_PER_USEFUL_TASK = 4;
 
     /** Returns the groups of {@code fragment}, in partition order. */
-    List<GroupDraft> addReducers() {
+    List<TaskGroupBuilder> addReducers() {
         LayoutSpec spec = layout.getSpec();
         return spec.getGrid().workerCount() <= spec.limits().maxPartitionCount() ? addOneHop() : addTwoHops();
     }
 
     /** Every reducer gets the same number of partitions, so with all workers a key has one owner across queries. */
-    private List<GroupDraft> addOneHop() {
+    private List<TaskGroupBuilder> addOneHop() {
         WorkerStates workers = layout.getSpec().workers();
         int[] healthyIndexes = IntStream.range(0, workers.shares().length)
                 .filter(workers::isHealthy)
@@ -43,14 +43,14 @@ record Shuffle(TaskLayout layout, List<GroupDraft> producers, Fragment fragment)
                 .map(index -> healthyIndexes[index % healthyIndexes.length])
                 .toArray();
         int maxPartitionCount = layout.getSpec().limits().maxPartitionCount();
-        List<GroupDraft> reducers =
+        List<TaskGroupBuilder> reducers =
                 addGroups(reducerIndexes, fragment.estimatedInputRowCount(), maxPartitionCount, fragment, null);
         new Hop(getProducer().output(), reducers).connect(producers);
         return reducers;
     }
 
     /** The number of columns and of rows follows the data. With all of them, a key has one owner across queries. */
-    private List<GroupDraft> addTwoHops() {
+    private List<TaskGroupBuilder> addTwoHops() {
         LayoutSpec spec = layout.getSpec();
         List<Range> rows = spec.getGrid().listRows();
         int maxPartitionCount = spec.limits().maxPartitionCount();
@@ -71,11 +71,11 @@ record Shuffle(TaskLayout layout, List<GroupDraft> producers, Fragment fragment)
                 .flatMap(column -> IntStream.of(
                         layout.selectInColumn(rows, firstRow, reducerCount, row -> findWorker.applyAsInt(row, column))))
                 .toArray();
-        List<GroupDraft> reducers =
+        List<TaskGroupBuilder> reducers =
                 addGroups(reducerIndexes, rowCount, maxColumnTaskCount * columnCount, fragment, null);
-        int columnTaskCount = GroupDraft.countTasks(reducers) / columnCount;
-        List<List<GroupDraft>> relaysByRow = new ArrayList<>();
-        GroupDraft.groupByRange(producers, spec.getGrid(), 1).forEach((row, rowProducers) -> {
+        int columnTaskCount = TaskGroupBuilder.countTasks(reducers) / columnCount;
+        List<List<TaskGroupBuilder>> relaysByRow = new ArrayList<>();
+        TaskGroupBuilder.groupByRange(producers, spec.getGrid(), 1).forEach((row, rowProducers) -> {
             int[] relayIndexes = IntStream.range(0, columnCount)
                     .map(column -> findWorker.applyAsInt(row, column))
                     .toArray();
@@ -85,26 +85,26 @@ record Shuffle(TaskLayout layout, List<GroupDraft> producers, Fragment fragment)
             new Hop(getProducer().output(), relaysByRow.getLast(), 0, 0, columnTaskCount).connect(rowProducers);
         });
         for (int column = 0; column < columnCount; column++) {
-            List<GroupDraft> relays = new ArrayList<>();
-            for (List<GroupDraft> rowRelays : relaysByRow) {
+            List<TaskGroupBuilder> relays = new ArrayList<>();
+            for (List<TaskGroupBuilder> rowRelays : relaysByRow) {
                 relays.add(rowRelays.get(column));
             }
-            List<GroupDraft> consumers = reducers.subList(column * reducerCount, (column + 1) * reducerCount);
+            List<TaskGroupBuilder> consumers = reducers.subList(column * reducerCount, (column + 1) * reducerCount);
             new Hop(getProducer().output(), consumers, SECOND_HOP_SEED, column * columnTaskCount, 1).connect(relays);
         }
         return reducers;
     }
 
     /** Adds the same number of tasks on each of the workers, as many as {@code rowCount} rows in all are worth. */
-    private List<GroupDraft> addGroups(
+    private List<TaskGroupBuilder> addGroups(
             int[] workerIndexes, long rowCount, int maxTaskCount, Fragment owner, @Nullable PlanNode innerChain) {
         int taskCount = countUsefulTasks(rowCount / workerIndexes.length, maxTaskCount / workerIndexes.length);
         for (int workerIndex : workerIndexes) {
             taskCount = Math.min(taskCount, layout.getSpec().workers().taskLimits()[workerIndex]);
         }
-        List<GroupDraft> groups = new ArrayList<>();
+        List<TaskGroupBuilder> groups = new ArrayList<>();
         for (int workerIndex : workerIndexes) {
-            groups.add(layout.addDraft(workerIndex, taskCount, owner, innerChain));
+            groups.add(layout.addGroup(workerIndex, taskCount, owner, innerChain));
         }
         return groups;
     }
@@ -123,7 +123,7 @@ record Shuffle(TaskLayout layout, List<GroupDraft> producers, Fragment fragment)
         long rowCount = fragment.estimatedInputRowCount();
         return getProducer().output() instanceof Output.Hash hash
                 ? (long) Math.min(
-                        (double) hash.uncombinedRowCount(), (double) rowCount * GroupDraft.countTasks(producers))
+                        (double) hash.uncombinedRowCount(), (double) rowCount * TaskGroupBuilder.countTasks(producers))
                 : rowCount;
     }
 

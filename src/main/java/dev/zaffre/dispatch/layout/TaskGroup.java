@@ -13,6 +13,7 @@ import java.util.List;
  * The tasks that run one chain of steps on one node. They have consecutive ids, which are unique in their attempt.
  *
  * @param fragmentId the fragment whose steps they run, or whose output they pass on if they are {@code inner} nodes
+ * @param firstReplayedTaskId the first of the primary attempt's tasks whose output they repeat, or {@link #NO_TASK}
  * @param splits what the tasks scan, from one shared queue
  */
 public record TaskGroup(
@@ -21,9 +22,15 @@ public record TaskGroup(
         PlanNode root,
         int firstTaskId,
         int taskCount,
+        int firstReplayedTaskId,
         AssignedSplits splits,
         Input input,
         Route route) {
+    public static final int NO_TASK = -1;
+
+    public boolean isReplay() {
+        return firstReplayedTaskId != NO_TASK;
+    }
 
     public long countScannedRows() {
         return splits.scanned().stream().mapToLong(Split::rowCount).sum();

@@ -11,22 +11,51 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The tasks of one attempt, and the nodes that run them. It depends on its {@link LayoutSpec} alone. */
+/** The tasks of one attempt, and the nodes that run them. It depends on their specifications alone. */
 public final class TaskLayout {
     /** The worker index of the root task. */
     public static final int COORDINATOR = -1;
 
+    /** What the tasks of one node can read. */
+    @FunctionalInterface
+    public interface LocalInputs {
+        LocalInputs NONE = (_, _) -> AssignedSplits.NONE;
+
+        /** Returns the node's part of the splits of {@code fragment} that the primary attempt reads on {@code primaryIndex}. */
+        AssignedSplits selectSplits(Fragment fragment, int primaryIndex);
+
+        /** Returns whether the primary attempt has started on the node, and retains its output. */
+        default boolean hasRetainedOutputs() {
+            return false;
+        }
+    }
+
     private final LayoutSpec spec;
-    private final List<GroupDraft> drafts = new ArrayList<>();
+    private final List<TaskGroupBuilder> builders = new ArrayList<>();
     private int nextTaskId;
 
     public TaskLayout(LayoutSpec spec) {
         this.spec = spec;
         var _ = addFragment(spec.fragments().getLast());
+    }
+
+    /** Creates the layout of a backup of {@code primary}. */
+    public TaskLayout(TaskLayout primary, BackupSpec backup) {
+        spec = primary.spec;
+        TaskGroupBuilder root = primary.builders.stream()
+                .filter(builder -> builder.workerIndex == COORDINATOR)
+                .findFirst()
+                .orElseThrow();
+        var _ = new BackupLayout(this, backup).addReplacement(root);
+    }
+
+    /** Returns whether a worker runs a relay, a reducer or another task that reads streams. */
+    public boolean hasConsumerOnWorker() {
+        return builders.stream()
+                .anyMatch(builder -> builder.workerIndex != COORDINATOR && builder.getInputHop() != null);
     }
 
     public LayoutSpec getSpec() {
@@ -36,9 +65,9 @@ public final class TaskLayout {
     /** Returns the indexes of the workers that have a task. */
     public BitSet findWorkers() {
         BitSet workers = new BitSet();
-        for (GroupDraft draft : drafts) {
-            if (draft.workerIndex != COORDINATOR) {
-                workers.set(draft.workerIndex);
+        for (TaskGroupBuilder builder : builders) {
+            if (builder.workerIndex != COORDINATOR) {
+                workers.set(builder.workerIndex);
             }
         }
         return workers;
@@ -46,37 +75,34 @@ public final class TaskLayout {
 
     /** Returns the number of partitions into which the output of {@code producer} is cut. */
     public int countPartitions(Fragment producer) {
-        return drafts.stream()
-                .filter(draft -> !draft.isInner()
-                        && draft.fragment.getSource() instanceof PlanNode.RemoteSource source
+        return builders.stream()
+                .filter(builder -> !builder.isInner()
+                        && builder.fragment.getSource() instanceof PlanNode.RemoteSource source
                         && source.fragmentIds().contains(producer.id()))
-                .mapToInt(draft -> draft.taskCount)
+                .mapToInt(builder -> builder.taskCount)
                 .sum();
     }
 
     /**
      * Returns the groups of one node.
      *
-     * @param splits gives that node's splits of a SOURCE fragment
      * @param boundsByFragment the bounds between the partitions of each range output; none if it has no rows
      */
     public List<TaskGroup> listGroups(
-            int workerIndex,
-            Function<Fragment, AssignedSplits> splits,
-            Map<Integer, List<List<Literal>>> boundsByFragment) {
+            int workerIndex, LocalInputs inputs, Map<Integer, List<List<Literal>>> boundsByFragment) {
         List<TaskGroup> groups = new ArrayList<>();
-        for (GroupDraft draft : drafts) {
-            if (draft.workerIndex == workerIndex) {
-                groups.add(draft.toGroup(splits, boundsByFragment.getOrDefault(draft.fragment.id(), List.of())));
+        for (TaskGroupBuilder builder : builders) {
+            if (builder.workerIndex == workerIndex) {
+                groups.add(builder.toGroup(inputs, boundsByFragment.getOrDefault(builder.fragment.id(), List.of())));
             }
         }
         return groups;
     }
 
-    GroupDraft addDraft(int workerIndex, int taskCount, Fragment fragment, @Nullable PlanNode innerChain) {
-        drafts.add(new GroupDraft(workerIndex, nextTaskId, taskCount, fragment, innerChain));
+    TaskGroupBuilder addGroup(int workerIndex, int taskCount, Fragment fragment, @Nullable PlanNode innerChain) {
+        builders.add(new TaskGroupBuilder(workerIndex, nextTaskId, taskCount, fragment, innerChain));
         nextTaskId += taskCount;
-        return drafts.getLast();
+        return builders.getLast();
     }
 
     /** Returns the workers of {@code column} in {@code count} rows from {@code firstRow} on. Spare rows replace slow workers. */
@@ -93,41 +119,41 @@ public final class TaskLayout {
     }
 
     /** Places a fragment and everything that feeds it, and returns its own groups. */
-    private List<GroupDraft> addFragment(Fragment fragment) {
+    private List<TaskGroupBuilder> addFragment(Fragment fragment) {
         if (!(fragment.getSource() instanceof PlanNode.RemoteSource source)) {
             return fragment.placement() == Placement.SOURCE ? addScan(fragment) : List.of(addSingleTask(fragment));
         }
-        List<GroupDraft> producers = new ArrayList<>();
+        List<TaskGroupBuilder> producers = new ArrayList<>();
         for (int fragmentId : source.fragmentIds()) {
             producers.addAll(addFragment(spec.fragments().get(fragmentId)));
         }
         if (fragment.placement() == Placement.PARTITIONED) {
             return new Shuffle(this, producers, fragment).addReducers();
         }
-        GroupDraft consumer = addSingleTask(fragment);
+        TaskGroupBuilder consumer = addSingleTask(fragment);
         new GatherTree(this, producers, consumer).connect();
         return List.of(consumer);
     }
 
-    private List<GroupDraft> addScan(Fragment fragment) {
+    private List<TaskGroupBuilder> addScan(Fragment fragment) {
         byte[] taskCounts = Objects.requireNonNull(spec.scansByFragment().get(fragment.id()))
                 .taskCounts();
-        List<GroupDraft> groups = new ArrayList<>();
+        List<TaskGroupBuilder> groups = new ArrayList<>();
         for (int workerIndex = 0; workerIndex < taskCounts.length; workerIndex++) {
             if (taskCounts[workerIndex] > 0) {
-                groups.add(addDraft(workerIndex, taskCounts[workerIndex], fragment, null));
+                groups.add(addGroup(workerIndex, taskCounts[workerIndex], fragment, null));
             }
         }
         return groups.isEmpty() ? List.of(addSingleTask(fragment)) : groups;
     }
 
-    private GroupDraft addSingleTask(Fragment fragment) {
+    private TaskGroupBuilder addSingleTask(Fragment fragment) {
         if (fragment.placement() == Placement.ROOT) {
-            return addDraft(COORDINATOR, 1, fragment, null);
+            return addGroup(COORDINATOR, 1, fragment, null);
         }
         List<Range> rows = spec.getGrid().listRows();
         int firstRow = (int) (spec.drawFraction(2 + fragment.id()) * rows.size());
         int workerIndex = selectInColumn(rows, firstRow, 1, row -> spec.findWorker(row, 0))[0];
-        return addDraft(spec.workersByFragment().getOrDefault(fragment.id(), workerIndex), 1, fragment, null);
+        return addGroup(spec.workersByFragment().getOrDefault(fragment.id(), workerIndex), 1, fragment, null);
     }
 }

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Hashing;
 import dev.zaffre.dispatch.layout.WorkerGrid.Range;
 import dev.zaffre.storage.Split;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a coordinator knew about each worker of a view when an attempt began.
@@ -23,6 +24,13 @@ public record WorkerStates(byte[] shares, byte[] taskLimits, byte[] slowWorkers)
 
     public static final byte FULL_SHARE = 100;
     public static final int NO_WORKER = -1;
+
+    /** Returns the states in which {@code workerIndexes} are lost. */
+    WorkerStates withoutWorkers(Set<Integer> workerIndexes) {
+        byte[] remainingShares = shares.clone();
+        workerIndexes.forEach(index -> remainingShares[index] = LOST);
+        return new WorkerStates(remainingShares, taskLimits, slowWorkers);
+    }
 
     public boolean isLost(int workerIndex) {
         return shares[workerIndex] == LOST;

@@ -20,29 +20,27 @@ class RetryPolicyTest {
     private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
 
     private long waitedNanos;
-    private final RetryPolicy policy = new RetryPolicy(() -> System.nanoTime() + waitedNanos);
+    private final RetryPolicy policy = new RetryPolicy(() -> System.nanoTime() + waitedNanos, true);
 
     @Test
-    void repeatedSuspicionsStopMovingTheQueryAndNeverFailIt() {
-        assertThat(policy.allowsMove(SHORT_RUN_TIME)).isTrue();
-        for (int move = 0; move < 10; move++) {
-            assertThat(policy.getBackoff(new SilentWorkerException("worker-0"), SHORT_RUN_TIME))
-                    .isZero();
-        }
-        assertThat(policy.allowsMove(SHORT_RUN_TIME)).isFalse();
-        assertThat(policy.allowsMove(Duration.ofMinutes(1))).isTrue();
+    void repeatedSuspicionsStopReschedulingTheQuery() {
+        assertThat(policy.allowsRescheduling(SHORT_RUN_TIME)).isTrue();
+        policy.recordRescheduling();
+        policy.recordRescheduling();
+        assertThat(policy.allowsRescheduling(SHORT_RUN_TIME)).isFalse();
+        assertThat(policy.allowsRescheduling(Duration.ofMinutes(1))).isTrue();
     }
 
     @Test
     void aFailureAfterAWorkerHasReturnedStartsANewOutage() {
         ZaffreException failure = new ZaffreException(ErrorCode.WORKER_LOST, "No worker has joined the coordinator");
-        assertThat(policy.getBackoff(failure, SHORT_RUN_TIME)).isZero();
-        assertThat(policy.getBackoff(failure, SHORT_RUN_TIME)).isPositive();
+        assertThat(policy.getBackoff(failure, null, SHORT_RUN_TIME)).isZero();
+        assertThat(policy.getBackoff(failure, null, SHORT_RUN_TIME)).isPositive();
 
         try (Transport transport = TestNodes.startTransport("worker-0")) {
             policy.recordAttempt(List.of(createSession(transport)));
 
-            assertThat(policy.getBackoff(failure, SHORT_RUN_TIME)).isZero();
+            assertThat(policy.getBackoff(failure, null, SHORT_RUN_TIME)).isZero();
         }
     }
 
@@ -55,13 +53,14 @@ class RetryPolicyTest {
             List<WorkerSession> workers = List.of(createSession(first), createSession(second));
             for (int attempt = 0; attempt < 4; attempt++) {
                 policy.recordAttempt(workers);
-                policy.getBackoff(failure, SHORT_RUN_TIME);
+                policy.getBackoff(failure, null, SHORT_RUN_TIME);
             }
 
             workers.getFirst().recordBrokenLink(workers.getLast());
             waitedNanos = TimeUnit.SECONDS.toNanos(waitSeconds);
 
-            assertThat(policy.getBackoff(failure, SHORT_RUN_TIME).isZero()).isEqualTo(isNewOutage);
+            assertThat(policy.getBackoff(failure, null, SHORT_RUN_TIME).isZero())
+                    .isEqualTo(isNewOutage);
         }
     }
 
@@ -69,17 +68,53 @@ class RetryPolicyTest {
     void oneLongOutageFailsTheQuery() {
         ZaffreException failure = new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No live worker has a copy");
         for (int attempt = 0; attempt < 8; attempt++) {
-            policy.getBackoff(failure, SHORT_RUN_TIME);
+            policy.getBackoff(failure, null, SHORT_RUN_TIME);
         }
 
-        assertThatThrownBy(() -> policy.getBackoff(failure, SHORT_RUN_TIME)).isSameAs(failure);
+        assertThatThrownBy(() -> policy.getBackoff(failure, null, SHORT_RUN_TIME))
+                .isSameAs(failure);
     }
 
     @Test
     void anErrorOfTheQueryItselfIsNotRetried() {
         ZaffreException failure = new ZaffreException(ErrorCode.ARITHMETIC_ERROR, "Division by zero");
 
-        assertThatThrownBy(() -> policy.getBackoff(failure, SHORT_RUN_TIME)).isSameAs(failure);
+        assertThatThrownBy(() -> policy.getBackoff(failure, null, SHORT_RUN_TIME))
+                .isSameAs(failure);
+    }
+
+    @Test
+    void aWorkerWithAFullDiskIsAvoidedOnce() {
+        ZaffreException failure = new ZaffreException(ErrorCode.DISK_FULL, "No space left on device");
+
+        assertThat(policy.getBackoff(failure, "worker-0", SHORT_RUN_TIME)).isZero();
+        assertThat(policy.getFaultyWorkerIds()).containsExactly("worker-0");
+        assertThatThrownBy(() -> policy.getBackoff(failure, "worker-0", SHORT_RUN_TIME))
+                .isSameAs(failure);
+    }
+
+    @Test
+    void backupsAndRetriesShareOneLimitForFailedLookups() {
+        ZaffreException failure = new ZaffreException(ErrorCode.LOOKUP_FAILED, "No response");
+        policy.recordBackup(failure);
+
+        assertThat(policy.getBackoff(failure, "worker-0", SHORT_RUN_TIME)).isZero();
+        assertThat(policy.allowsBackup(failure)).isFalse();
+        assertThatThrownBy(() -> policy.getBackoff(failure, "worker-1", SHORT_RUN_TIME))
+                .isSameAs(failure);
+    }
+
+    @Test
+    void slowlyFailingImageBuildsAreOneOutageOfTheWaitingStage() {
+        ZaffreException failure = new ZaffreException(ErrorCode.WORKER_LOST, "No response to a ping");
+        assertThatThrownBy(() -> new RetryPolicy(System::nanoTime, false).getBackoff(failure, null, SHORT_RUN_TIME))
+                .isSameAs(failure);
+        for (int build = 0; build < 3; build++) {
+            policy.getImageBackoff(failure, Duration.ofSeconds(18));
+        }
+
+        assertThatThrownBy(() -> policy.getImageBackoff(failure, Duration.ofSeconds(18)))
+                .isSameAs(failure);
     }
 
     private static WorkerSession createSession(Transport transport) {

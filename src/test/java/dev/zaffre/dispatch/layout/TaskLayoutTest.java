@@ -6,7 +6,6 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
-import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
 import dev.zaffre.dispatch.layout.TaskGroup.Destination;
 import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.Expression.Literal;
@@ -88,7 +87,7 @@ class TaskLayoutTest {
                     new TaskLayout(createSpec(output, rowCount, createStates(workerCount), DEFAULT_LIMITS, seed));
             for (int worker = 0; worker < workerCount; worker += 37) {
                 Set<Integer> peers = peersByWorker.computeIfAbsent(worker, _ -> new HashSet<>());
-                for (TaskGroup group : layout.listGroups(worker, _ -> AssignedSplits.NONE, Map.of())) {
+                for (TaskGroup group : layout.listGroups(worker, TaskLayout.LocalInputs.NONE, Map.of())) {
                     group.route().destinations().forEach(destination -> peers.add(destination.workerIndex()));
                 }
             }
@@ -106,7 +105,7 @@ class TaskLayoutTest {
 
             assertThat(spec.getGrid().listRows().stream().map(spec::findHead)).noneMatch(workers::isSlow);
             assertThat(IntStream.range(0, 300)
-                            .filter(worker -> layout.listGroups(worker, _ -> AssignedSplits.NONE, Map.of()).stream()
+                            .filter(worker -> layout.listGroups(worker, TaskLayout.LocalInputs.NONE, Map.of()).stream()
                                     .anyMatch(group -> isTaskOf(group, 1))))
                     .hasSize(8)
                     .noneMatch(workers::isSlow);
@@ -165,7 +164,7 @@ class TaskLayoutTest {
         for (int worker = TaskLayout.COORDINATOR;
                 worker < layout.getSpec().getGrid().workerCount();
                 worker++) {
-            for (TaskGroup group : layout.listGroups(worker, _ -> AssignedSplits.NONE, Map.of(0, bounds))) {
+            for (TaskGroup group : layout.listGroups(worker, TaskLayout.LocalInputs.NONE, Map.of(0, bounds))) {
                 IntStream.range(0, group.taskCount())
                         .forEach(task -> groupsByTask.put(group.firstTaskId() + task, group));
             }

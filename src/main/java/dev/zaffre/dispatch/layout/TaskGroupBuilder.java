@@ -13,43 +13,48 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A task group that is placed. Every node drafts all groups of an attempt, and completes only its own. */
-final class GroupDraft {
+/** A task group that is placed. Every node places all groups of an attempt, and completes only its own. */
+final class TaskGroupBuilder {
     final int workerIndex;
     final int taskCount;
     final Fragment fragment;
-    private final @Nullable PlanNode innerChain;
-    private final int firstTaskId;
+    final @Nullable PlanNode innerChain;
+    final int firstTaskId;
     private Input input = Input.NONE;
     private @Nullable Hop output;
     private int firstInputIndex;
+    private @Nullable Hop inputHop;
+    private List<TaskGroupBuilder> producers = List.of();
+    private int primaryIndex;
+    private @Nullable TaskGroupBuilder replayedGroup;
 
-    /** Drafts tasks of {@code fragment}, or with an {@code innerChain} tasks between it and its consumer. */
-    GroupDraft(int workerIndex, int firstTaskId, int taskCount, Fragment fragment, @Nullable PlanNode innerChain) {
+    /** Places tasks of {@code fragment}, or with an {@code innerChain} tasks between it and its consumer. */
+    TaskGroupBuilder(
+            int workerIndex, int firstTaskId, int taskCount, Fragment fragment, @Nullable PlanNode innerChain) {
         this.workerIndex = workerIndex;
+        primaryIndex = workerIndex;
         this.firstTaskId = firstTaskId;
         this.taskCount = taskCount;
         this.fragment = fragment;
         this.innerChain = innerChain;
     }
 
-    static int countTasks(List<GroupDraft> groups) {
+    static int countTasks(List<TaskGroupBuilder> groups) {
         int taskCount = 0;
-        for (GroupDraft group : groups) {
+        for (TaskGroupBuilder group : groups) {
             taskCount += group.taskCount;
         }
         return taskCount;
     }
 
     /** Returns {@code groups} by the range at {@code depth} that their worker is in. */
-    static Map<Range, List<GroupDraft>> groupByRange(List<GroupDraft> groups, WorkerGrid grid, int depth) {
-        Map<Range, List<GroupDraft>> groupsByRange = new LinkedHashMap<>();
+    static Map<Range, List<TaskGroupBuilder>> groupByRange(List<TaskGroupBuilder> groups, WorkerGrid grid, int depth) {
+        Map<Range, List<TaskGroupBuilder>> groupsByRange = new LinkedHashMap<>();
         Range range = new Range(0, 0);
-        List<GroupDraft> members = new ArrayList<>();
-        for (GroupDraft group : groups) {
+        List<TaskGroupBuilder> members = new ArrayList<>();
+        for (TaskGroupBuilder group : groups) {
             if (!range.contains(group.workerIndex)) {
                 range = grid.findRange(depth, group.workerIndex);
                 members = groupsByRange.computeIfAbsent(range, _ -> new ArrayList<>());
@@ -59,8 +64,29 @@ final class GroupDraft {
         return groupsByRange;
     }
 
-    void setInput(Input streams) {
+    void setInput(Input streams, Hop hop, List<TaskGroupBuilder> hopProducers) {
         input = streams;
+        inputHop = hop;
+        producers = hopProducers;
+    }
+
+    @Nullable
+    Hop getInputHop() {
+        return inputHop;
+    }
+
+    List<TaskGroupBuilder> getProducers() {
+        return producers;
+    }
+
+    /** Sets the worker that runs the corresponding group of the primary attempt. */
+    void setPrimaryIndex(int index) {
+        primaryIndex = index;
+    }
+
+    /** Makes the tasks repeat the output of {@code group} of the primary attempt. */
+    void setReplayedGroup(TaskGroupBuilder group) {
+        replayedGroup = group;
     }
 
     void setOutput(Hop hop, int inputIndex) {
@@ -80,14 +106,20 @@ final class GroupDraft {
         return new Destination(workerIndex, firstTaskId, taskCount);
     }
 
-    TaskGroup toGroup(Function<Fragment, AssignedSplits> splits, List<List<Literal>> rangeBounds) {
+    TaskGroup toGroup(TaskLayout.LocalInputs inputs, List<List<Literal>> rangeBounds) {
+        // A group without input streams can run again if its output is not retained.
+        int replayedTaskId = replayedGroup != null && (replayedGroup.inputHop != null || inputs.hasRetainedOutputs())
+                ? replayedGroup.firstTaskId
+                : TaskGroup.NO_TASK;
+        boolean isScan = !isInner() && fragment.placement() == Placement.SOURCE && replayedTaskId == TaskGroup.NO_TASK;
         return new TaskGroup(
                 fragment.id(),
                 isInner(),
                 getRoot(),
                 firstTaskId,
                 taskCount,
-                isInner() || fragment.placement() != Placement.SOURCE ? AssignedSplits.NONE : splits.apply(fragment),
+                replayedTaskId,
+                isScan ? inputs.selectSplits(fragment, primaryIndex) : AssignedSplits.NONE,
                 input,
                 output == null ? Route.RESULT : output.toRoute(firstInputIndex, rangeBounds));
     }
