@@ -211,11 +211,17 @@ public final class ControlMessages {
         }
     }
 
-    /** The failure of an attempt on {@code workerIndex}; {@code unreachablePeer} is a node that did not answer the sender. */
+    /**
+     * The failure of an attempt on {@code workerIndex}.
+     *
+     * @param unreachablePeer a node that did not answer the sender
+     * @param isSuspicion whether the attempt still continues if that node answers before the lease timeout
+     */
     public record Failure(
             String attemptId,
             int workerIndex,
             ErrorCode code,
             String message,
-            @Nullable NodeAddress unreachablePeer) {}
+            @Nullable NodeAddress unreachablePeer,
+            boolean isSuspicion) {}
 }

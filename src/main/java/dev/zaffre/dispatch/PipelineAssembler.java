@@ -11,6 +11,7 @@ import dev.zaffre.exchange.InputOrder;
 import dev.zaffre.exchange.OutputOperator;
 import dev.zaffre.exchange.Partitioner;
 import dev.zaffre.exchange.ReplayOperator;
+import dev.zaffre.exchange.ResultSources;
 import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.LimitOperator;
@@ -166,6 +167,7 @@ final class PipelineAssembler {
 
     private List<FrameSink> openSinks(int taskIndex, OperatorContext context) {
         return bindings.openSinks(group, taskIndex, exchanges, context).stream()
+                .map(sink -> group.feedsRoot() ? ResultSources.qualifySources(sink, group.fragmentId()) : sink)
                 .map(meters::meterSink)
                 .toList();
     }

@@ -10,11 +10,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Closes connections that running queries send on when the peer stops answering. The coordinator's heartbeats cannot see
+ * Suspects the connections that running queries send on when the peer stops answering, and closes them after the lease
+ * timeout, so that a shorter pause loses no frame. The coordinator's heartbeats cannot see
  * a partition between two workers, and TCP would take minutes to report it. Only a connection that stays silent while
  * it is in use is pinged, so short queries and flowing streams cause no messages.
  */
@@ -33,28 +35,35 @@ public final class PeerMonitor {
         volatile long lastUseNanos = firstUseNanos;
         long messageCount = -1;
         Duration silence = Duration.ZERO;
+        boolean isSuspected;
     }
 
-    private final Map<Runnable, Connection> connectionsByListener = new ConcurrentHashMap<>();
+    private record Watch(Connection connection, CompletableFuture<Void> suspicion) {}
+
+    private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
     private final Map<Connection, Activity> activities = new ConcurrentHashMap<>();
     private final Duration minTimeout;
     private final Duration longTimeout;
+    private final Duration closeTimeout;
     private volatile long lastTimeoutNanos = System.nanoTime() - BACKOFF_NANOS;
 
-    public PeerMonitor(Transport transport, Duration minTimeout) {
+    public PeerMonitor(Transport transport, Duration minTimeout, Duration leaseTimeout) {
         this.minTimeout = Collections.max(List.of(minTimeout, TICK.multipliedBy(2L * SILENT_TICKS_BEFORE_PING)));
         longTimeout = this.minTimeout.multipliedBy(LONG_TIMEOUT_FACTOR);
+        closeTimeout = Collections.max(List.of(longTimeout, leaseTimeout));
         Timers.scheduleRepeatedly(transport.getScheduler(), TICK, this::countTick);
     }
 
-    /** Runs {@code onLoss} if {@code connection} is lost before the returned action runs, which it may do repeatedly. */
-    public Runnable watch(Connection connection, Runnable onLoss) {
+    /** Runs {@code onSuspicion} and {@code onLoss} at most once each, until the returned action runs, which it may repeatedly. */
+    public Runnable watch(Connection connection, Runnable onSuspicion, Runnable onLoss) {
         var _ = recordUse(connection);
-        connectionsByListener.put(onLoss, connection);
+        Watch watch = new Watch(connection, new CompletableFuture<>());
+        var _ = watch.suspicion().thenRun(onSuspicion);
+        watches.add(watch);
         connection.addCloseListener(onLoss);
         return () -> {
             connection.removeCloseListener(onLoss);
-            connectionsByListener.remove(onLoss);
+            watches.remove(watch);
         };
     }
 
@@ -65,7 +74,14 @@ public final class PeerMonitor {
     }
 
     private void countTick() {
-        Set<Connection> watched = new HashSet<>(connectionsByListener.values());
+        Set<Connection> watched = new HashSet<>();
+        watches.forEach(watch -> watched.add(watch.connection()));
+        // Its attempts may have ended, and it must not stay open for later ones.
+        activities.forEach((connection, activity) -> {
+            if (activity.isSuspected && connection.isOpen()) {
+                watched.add(connection);
+            }
+        });
         watched.forEach(connection -> checkSilence(connection, recordUse(connection)));
         activities.forEach((connection, activity) -> {
             if (System.nanoTime() - activity.lastUseNanos > IDLE_NANOS) {
@@ -80,12 +96,20 @@ public final class PeerMonitor {
         long messageCount = connection.getReceivedMessageCount();
         activity.silence = messageCount == activity.messageCount ? activity.silence.plus(TICK) : Duration.ZERO;
         activity.messageCount = messageCount;
-        Duration timeout = getTimeout(activity);
+        activity.isSuspected &= !activity.silence.isZero();
         if (activity.silence.equals(TICK.multipliedBy(SILENT_TICKS_BEFORE_PING))) {
-            var _ = connection.call(StreamMessages.PING, Empty.INSTANCE, timeout);
-        } else if (activity.silence.compareTo(timeout) >= 0 && connection.isOpen()) {
+            var _ = connection.call(StreamMessages.PING, Empty.INSTANCE, closeTimeout);
+        } else if (activity.silence
+                        .minus(TICK.multipliedBy(SILENT_TICKS_BEFORE_PING))
+                        .compareTo(closeTimeout)
+                > 0) {
+            connection.close("no response to a ping within " + closeTimeout.toMillis() + " ms");
+        } else if (activity.isSuspected || activity.silence.compareTo(getTimeout(activity)) >= 0) {
+            activity.isSuspected = true;
             lastTimeoutNanos = System.nanoTime();
-            connection.close("no response to a ping within " + timeout.toMillis() + " ms");
+            watches.stream()
+                    .filter(watch -> watch.connection().equals(connection))
+                    .forEach(watch -> watch.suspicion().complete(null));
         }
     }
 

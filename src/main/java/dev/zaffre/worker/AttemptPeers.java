@@ -46,7 +46,11 @@ final class AttemptPeers {
         Watch watch = watches.computeIfAbsent(address, _ -> {
             Connection peer = connector.apply(address);
             return new Watch(
-                    peer, monitor.watch(peer, () -> reportFailure(workerIndex, peer.createCloseException(), address)));
+                    peer,
+                    monitor.watch(
+                            peer,
+                            () -> reportSuspicion(workerIndex, address),
+                            () -> reportFailure(workerIndex, peer.createCloseException(), address)));
         });
         if (closed) {
             watch.unwatchAction().run();
@@ -64,12 +68,20 @@ final class AttemptPeers {
             }
             coordinator.send(
                     ControlMessages.FAILURE,
-                    new Failure(attemptId, workerIndex, failure.getCode(), failure.getMessage(), unreachablePeer));
+                    new Failure(
+                            attemptId, workerIndex, failure.getCode(), failure.getMessage(), unreachablePeer, false));
         }
     }
 
     void close() {
         closed = true;
         watches.values().forEach(watch -> watch.unwatchAction().run());
+    }
+
+    private void reportSuspicion(int workerIndex, NodeAddress address) {
+        String message = "The worker at " + address + " does not respond to another worker";
+        coordinator.send(
+                ControlMessages.FAILURE,
+                new Failure(attemptId, workerIndex, ErrorCode.WORKER_LOST, message, address, true));
     }
 }

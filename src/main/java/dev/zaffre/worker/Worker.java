@@ -49,8 +49,12 @@ public final class Worker implements Node {
         Duration peerTimeout =
                 configuration.get(DispatchSettings.SUSPICION_TIMEOUT).multipliedBy(2);
         ScanTimer scanTimer = new ScanTimer();
-        AttemptRegistry attempts = new AttemptRegistry(
-                new TaskServices(transport, host, services, new PeerMonitor(transport, peerTimeout), scanTimer));
+        AttemptRegistry attempts = new AttemptRegistry(new TaskServices(
+                transport,
+                host,
+                services,
+                new PeerMonitor(transport, peerTimeout, configuration.get(DispatchSettings.LEASE_TIMEOUT)),
+                scanTimer));
         transport.start();
 
         Duration heartbeatInterval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);

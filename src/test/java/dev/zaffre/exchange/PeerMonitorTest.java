@@ -23,6 +23,8 @@ class PeerMonitorTest {
     private final Transport peer = TestNodes.startTransport("peer");
     private final CompletableFuture<Void> loss = new CompletableFuture<>();
 
+    private final CompletableFuture<Boolean> isOpenAtSuspicion = new CompletableFuture<>();
+
     @AfterEach
     void closeTransports() {
         sender.close();
@@ -34,6 +36,7 @@ class PeerMonitorTest {
         Connection connection = watchPeer(new CompletableFuture<>());
 
         loss.join();
+        assertThat(isOpenAtSuspicion).isCompletedWithValue(true);
 
         assertThat(connection.createCloseException()).hasMessageContaining("no response to a ping");
     }
@@ -47,12 +50,14 @@ class PeerMonitorTest {
                 "the peer answers or is lost", () -> connection.getReceivedMessageCount() > 0 || loss.isDone());
 
         assertThat(loss).isNotDone();
+        assertThat(isOpenAtSuspicion).isNotDone();
     }
 
     private Connection watchPeer(CompletableFuture<Response<Empty>> pingResponse) {
         peer.registerHandler(StreamMessages.PING, (_, _, _) -> pingResponse);
         Connection connection = sender.connect(peer.getAddress());
-        var _ = new PeerMonitor(sender, TIMEOUT).watch(connection, () -> loss.complete(null));
+        var _ = new PeerMonitor(sender, TIMEOUT, TIMEOUT)
+                .watch(connection, () -> isOpenAtSuspicion.complete(connection.isOpen()), () -> loss.complete(null));
         return connection;
     }
 }

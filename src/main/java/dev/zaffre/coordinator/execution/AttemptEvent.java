@@ -25,6 +25,9 @@ sealed interface AttemptEvent {
     /** The worker is suspected. It is repeated until the worker responds or is lost. */
     record WorkerUnresponsive(int workerIndex) implements AttemptEvent {}
 
+    /** A worker has no response from another, whose connection is still open. */
+    record PeerUnresponsive(Failed failure) implements AttemptEvent {}
+
     /** The result of {@link AttemptRace.Cluster#findStragglers}. */
     record StragglersFound(Set<Integer> workerIndexes) implements AttemptEvent {}
 }

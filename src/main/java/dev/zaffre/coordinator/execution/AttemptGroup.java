@@ -47,11 +47,13 @@ final class AttemptGroup implements AttemptRace.Cluster {
      * @param resultSink opens the sink of the attempt that commits
      * @param acknowledgement is completed when all workers have acknowledged an attempt
      * @param canReschedule see {@link AttemptRace.Cluster#canReschedule}
+     * @param isResumable whether the attempts may be abandoned also after one has committed
      */
     record Owner(
             Function<OperatorContext, FrameSink> resultSink,
             CompletableFuture<Void> acknowledgement,
-            BooleanSupplier canReschedule) {}
+            BooleanSupplier canReschedule,
+            boolean isResumable) {}
 
     private final ExecutionServices services;
     private final AttemptPlacement placement;
@@ -119,8 +121,9 @@ final class AttemptGroup implements AttemptRace.Cluster {
                 .ifPresent(peer -> members.stream()
                         .filter(worker -> worker.getConnection().equals(reporter))
                         .forEach(worker -> worker.recordBrokenLink(peer)));
-        events.add(new AttemptEvent.Failed(
-                attemptIndex, failure.workerIndex(), new ZaffreException(failure.code(), failure.message())));
+        AttemptEvent.Failed failed = new AttemptEvent.Failed(
+                attemptIndex, failure.workerIndex(), new ZaffreException(failure.code(), failure.message()));
+        events.add(failure.isSuspicion() ? new AttemptEvent.PeerUnresponsive(failed) : failed);
     }
 
     @Override
@@ -156,7 +159,8 @@ final class AttemptGroup implements AttemptRace.Cluster {
 
     @Override
     public boolean canReschedule() {
-        return owner.canReschedule().getAsBoolean();
+        // Taking the commit keeps the attempts from writing rows while they are abandoned.
+        return owner.canReschedule().getAsBoolean() && (owner.isResumable() || isCommitted.compareAndSet(false, true));
     }
 
     @Override

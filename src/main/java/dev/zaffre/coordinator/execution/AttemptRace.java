@@ -130,6 +130,13 @@ final class AttemptRace {
                     handleFailure(new AttemptEvent.Failed(lost.attemptIndex(), lost.workerIndex(), lost.failure()));
                 }
             }
+            case AttemptEvent.PeerUnresponsive peer -> {
+                if (state != State.COMMITTED) {
+                    handleFailure(peer.failure());
+                } else if (peer.failure().attemptIndex() == committedIndex && cluster.canReschedule()) {
+                    outcome = new AttemptOutcome.Rescheduled();
+                }
+            }
             case AttemptEvent.RootEnded root -> {
                 if (state == State.COMMITTED && root.attemptIndex() == committedIndex) {
                     outcome = new AttemptOutcome.Completed();

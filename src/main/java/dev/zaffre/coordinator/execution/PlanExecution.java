@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One stage of a query: the plan of its result, or of an image that another stage awaits. It is a state machine that runs
- * attempts until one completes or its {@link RetryPolicy} gives up. It waits, so it runs on a virtual thread.
+ * attempts until one completes or its {@link RetryPolicy} gives up. It waits, so it runs on a thread of its own.
  */
 final class PlanExecution {
     /** A suspended query resumes after this time even without a fetch, because its client may wait for SPOOLED. */
@@ -165,7 +165,10 @@ final class PlanExecution {
                                 Objects.requireNonNull(descriptors.get(imageId)).bounds(),
                         tables::countCandidateRows)
                 .narrowScans(plan);
-        return runAttempts(new LayoutRequest(narrowedPlan, tables, listRemainingSplits(target)), target, monitor);
+        return runAttempts(
+                new LayoutRequest(target.adaptPlan(narrowedPlan), tables, listRemainingSplits(target)),
+                target,
+                monitor);
     }
 
     private State backOff(ResultTarget target) {
@@ -286,8 +289,8 @@ final class PlanExecution {
                 context -> new PermitReleasingSink(target.openSink(context), permit),
                 acknowledgement,
                 () -> retries.allowsRescheduling(getTimeSince(attemptStartNanos))
-                        && canAvoidUnresponsiveWorkers(request)
-                        && target.isRetrySafe());
+                        && canAvoidUnresponsiveWorkers(request),
+                target.isRetrySafe());
     }
 
     private Map<Integer, List<List<Literal>>> chooseBounds(TaskLayout layout) {
@@ -314,19 +317,18 @@ final class PlanExecution {
         }
     }
 
-    /** A result that has all rows of some splits comes from one scan, which is the first fragment. */
     private Map<Integer, List<Split>> listRemainingSplits(ResultTarget target) {
-        Set<Integer> completeIds = target.getCompleteSplitIds();
-        if (completeIds.isEmpty()) {
-            return Map.of();
-        }
-        List<Split> splits =
-                tables.listSplits((PlanNode.Scan) plan.fragments().getFirst().getSource());
-        return Map.of(
-                0,
-                splits.stream()
-                        .filter(split -> !completeIds.contains(split.id()))
-                        .toList());
+        Map<Integer, List<Split>> splitsByFragment = new HashMap<>();
+        target.getCompleteSplits()
+                .forEach((fragmentId, completeIds) -> splitsByFragment.put(
+                        fragmentId,
+                        tables
+                                .listSplits((PlanNode.Scan)
+                                        plan.fragments().get(fragmentId).getSource())
+                                .stream()
+                                .filter(split -> !completeIds.get(split.id()))
+                                .toList()));
+        return splitsByFragment;
     }
 
     private boolean isInteractive() {

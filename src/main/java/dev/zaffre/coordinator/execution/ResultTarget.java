@@ -2,10 +2,17 @@ package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.execution.OperatorContext;
-import java.util.Set;
+import dev.zaffre.plan.QueryPlan;
+import java.util.BitSet;
+import java.util.Map;
 
 /** Where the attempts of one plan, one after the other, put its result. */
 interface ResultTarget {
+    /** Returns the plan whose rows this target expects for {@code attemptPlan}. */
+    default QueryPlan adaptPlan(QueryPlan attemptPlan) {
+        return attemptPlan;
+    }
+
     /** Opens the sink of an attempt's root task. */
     FrameSink openSink(OperatorContext context);
 
@@ -15,7 +22,7 @@ interface ResultTarget {
     /** Prepares for another attempt, after the root task of the last one has ended. */
     void prepareRetry();
 
-    /** Returns whether another attempt is very likely to succeed, so that it is better than waiting for a silent worker. */
+    /** Returns whether another attempt can certainly continue a partly written result. */
     boolean isRetrySafe();
 
     /** Returns whether something waits for more rows now. */
@@ -23,8 +30,8 @@ interface ResultTarget {
         return true;
     }
 
-    /** Returns the splits whose every row is in the result already. */
-    default Set<Integer> getCompleteSplitIds() {
-        return Set.of();
+    /** Returns, by fragment id, the ids of the splits whose every row is in the result already. */
+    default Map<Integer, BitSet> getCompleteSplits() {
+        return Map.of();
     }
 }

@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * Lets a new attempt continue a result of which the client has seen a part.
  *
- * <p>The result is a set of sequences: one for each split if the plan keeps the order of splits, or else a single one.
+ * <p>The result is a set of {@link ResultSequences}.
  * The ledger records the count and the hash sum of the rows that each sequence has in the spool. A new attempt produces
  * each sequence from its start, and that many rows are dropped. If they have the recorded hash, they are the spooled
  * rows, so the spool and the remaining rows together are exactly the new attempt's result. If not, because ties,
@@ -24,7 +24,15 @@ final class RowLedger {
     private final Map<Integer, Prefix> spooled = new HashMap<>();
     private final Map<Integer, Prefix> toDrop = new HashMap<>();
 
+    private long totalRowCount;
+
+    /** Returns the rows of all sequences, including those that an offset or a limit keeps out of the spool. */
+    long getRowCount() {
+        return totalRowCount;
+    }
+
     void recordSpooled(int sequence, long rowCount, long rowHash) {
+        totalRowCount += rowCount;
         spooled.merge(sequence, new Prefix(rowCount, rowHash), Prefix::add);
     }
 
@@ -34,6 +42,7 @@ final class RowLedger {
     }
 
     void clear() {
+        totalRowCount = 0;
         spooled.clear();
         toDrop.clear();
     }

@@ -5,23 +5,19 @@ import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
+import dev.zaffre.exchange.ResultSources;
 import dev.zaffre.exchange.RowHasher;
 import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.plan.Fragment;
-import dev.zaffre.plan.ImageSpec;
-import dev.zaffre.plan.JoinType;
-import dev.zaffre.plan.Output;
-import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Set;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a client's result to the spool. A new attempt restarts it if it can, and otherwise resumes it exactly. */
@@ -34,12 +30,10 @@ final class SpoolTarget implements ResultTarget {
     private final QueryPlan plan;
     private final ResultWriter writer;
     private final MemoryShortage memoryShortage;
-    private final boolean hasSequencePerSplit;
-    /** A subquery may give other rows when it runs again, and then every spooled row has to be checked. */
-    private final boolean skipsCompleteSplits;
+    private final ResultSequences sequences;
 
     private final RowLedger ledger = new RowLedger();
-    private final Set<Integer> completeSplitIds = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, BitSet> completeSplitsByFragment = new HashMap<>();
     private volatile boolean hasRows;
     private volatile boolean complete;
 
@@ -47,9 +41,12 @@ final class SpoolTarget implements ResultTarget {
         this.memoryShortage = memoryShortage;
         this.plan = plan;
         this.writer = writer;
-        hasSequencePerSplit = keepsSplitOrder(plan);
-        skipsCompleteSplits =
-                hasSequencePerSplit && plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance);
+        sequences = new ResultSequences(plan);
+    }
+
+    @Override
+    public QueryPlan adaptPlan(QueryPlan attemptPlan) {
+        return sequences.removeOffset(attemptPlan);
     }
 
     @Override
@@ -66,7 +63,7 @@ final class SpoolTarget implements ResultTarget {
     public void prepareRetry() {
         if (writer.tryReset()) {
             ledger.clear();
-            completeSplitIds.clear();
+            completeSplitsByFragment.clear();
             hasRows = false;
         } else {
             ledger.beginResume();
@@ -75,7 +72,7 @@ final class SpoolTarget implements ResultTarget {
 
     @Override
     public boolean isRetrySafe() {
-        return !hasRows || hasSequencePerSplit || plan.ordered();
+        return sequences.hasRepeatableRows();
     }
 
     @Override
@@ -84,22 +81,8 @@ final class SpoolTarget implements ResultTarget {
     }
 
     @Override
-    public Set<Integer> getCompleteSplitIds() {
-        return Collections.unmodifiableSet(completeSplitIds);
-    }
-
-    /** Returns whether each result row comes from one split, in an order that depends on that split alone. */
-    private static boolean keepsSplitOrder(QueryPlan plan) {
-        Fragment source = plan.fragments().getFirst();
-        return plan.fragments().size() == 2
-                && plan.getRoot().root() instanceof PlanNode.RemoteSource
-                && source.placement() == Fragment.Placement.SOURCE
-                && source.output().equals(new Output.Gather(null))
-                && source.listSteps().stream().allMatch(step -> switch (step) {
-                    case PlanNode.Scan _, PlanNode.Project _, PlanNode.LookupJoin _ -> true;
-                    case PlanNode.BroadcastJoin join -> join.joinType() != JoinType.MATCHED_ROWS;
-                    default -> false;
-                });
+    public Map<Integer, BitSet> getCompleteSplits() {
+        return completeSplitsByFragment;
     }
 
     private final class Sink implements FrameSink {
@@ -118,24 +101,41 @@ final class SpoolTarget implements ResultTarget {
         @Override
         public void write(Buffer frame, FrameTag tag) {
             lastWriteNanos = System.nanoTime();
-            int sequence = hasSequencePerSplit ? tag.sourceId() : Batch.NO_SOURCE;
-            long dropCount = ledger.countRowsToDrop(sequence);
-            if (dropCount == 0) {
-                append(sequence, frame, tag.rowCount(), tag.rowHash());
-            } else if (dropCount >= tag.rowCount()) {
-                ledger.recordDropped(sequence, tag.rowCount(), tag.rowHash());
+            int sequence = sequences.getSequence(tag.sourceId());
+            int repeatedCount = (int) Math.min(tag.rowCount(), ledger.countRowsToDrop(sequence));
+            int newCount = tag.rowCount() - repeatedCount;
+            int startRow = repeatedCount + Math.clamp(sequences.getStartOffset() - ledger.getRowCount(), 0, newCount);
+            int endRow = repeatedCount + Math.clamp(sequences.getEndOffset() - ledger.getRowCount(), 0, newCount);
+            if (newCount == 0) {
+                ledger.recordDropped(sequence, repeatedCount, tag.rowHash());
+            } else if (endRow - startRow == tag.rowCount()) {
+                ledger.recordSpooled(sequence, newCount, tag.rowHash());
+                append(frame);
             } else {
-                appendRemainder(sequence, frame, tag, (int) dropCount);
+                try (MemoryContext scratch = memory.createChild()) {
+                    Batch batch = new BatchDecoder(plan.getRoot().root().getOutputTypes(), scratch).decode(frame);
+                    long repeatedHash = new RowHasher().sumHashes(batch.slice(0, repeatedCount));
+                    ledger.recordDropped(sequence, repeatedCount, repeatedHash);
+                    ledger.recordSpooled(sequence, newCount, tag.rowHash() - repeatedHash);
+                    if (startRow < endRow) {
+                        append(new BatchEncoder(scratch).encode(batch.slice(startRow, endRow - startRow)));
+                    }
+                }
             }
-            if (skipsCompleteSplits && tag.endsSource() && ledger.countRowsToDrop(sequence) == 0) {
-                completeSplitIds.add(sequence);
+            if (sequences.completesSplit(tag) && ledger.countRowsToDrop(sequence) == 0) {
+                completeSplitsByFragment
+                        .computeIfAbsent(ResultSources.getFragmentId(sequence), _ -> new BitSet())
+                        .set(ResultSources.getSplitId(sequence));
                 ledger.removeSequence(sequence);
             }
         }
 
         @Override
         public void finish(SplitCoverage coverage) {
-            ledger.checkAllDropped();
+            // An attempt that satisfies the limit may have taken its rows from other sequences.
+            if (ledger.getRowCount() < sequences.getEndOffset() || !sequences.areIndependent()) {
+                ledger.checkAllDropped();
+            }
             complete = true;
             writer.finish();
         }
@@ -154,24 +154,12 @@ final class SpoolTarget implements ResultTarget {
             return memoryShortage.requiresSuspension()
                     && System.nanoTime() - lastWriteNanos > IDLE_TIME.toNanos()
                     && !writer.isAwaited()
-                    && (skipsCompleteSplits || writer.tryReset());
+                    && (sequences.hasRepeatableOrder() || writer.tryReset());
         }
 
-        private void append(int sequence, Buffer frame, int rowCount, long rowHash) {
-            ledger.recordSpooled(sequence, rowCount, rowHash);
+        private void append(Buffer frame) {
             hasRows = true;
             writer.append(frame);
-        }
-
-        private void appendRemainder(int sequence, Buffer frame, FrameTag tag, int dropCount) {
-            try (MemoryContext scratch = memory.createChild()) {
-                Batch batch = new BatchDecoder(plan.getRoot().root().getOutputTypes(), scratch).decode(frame);
-                long droppedHash = new RowHasher().sumHashes(batch.slice(0, dropCount));
-                ledger.recordDropped(sequence, dropCount, droppedHash);
-                Batch remainder = batch.slice(dropCount, batch.rowCount() - dropCount);
-                Buffer encoded = new BatchEncoder(scratch).encode(remainder);
-                append(sequence, encoded, remainder.rowCount(), tag.rowHash() - droppedHash);
-            }
         }
     }
 }

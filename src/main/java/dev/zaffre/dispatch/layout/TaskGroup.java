@@ -13,12 +13,14 @@ import java.util.List;
  * The tasks that run one chain of steps on one node. They have consecutive ids, which are unique in their attempt.
  *
  * @param fragmentId the fragment whose steps they run, or whose output they pass on if they are {@code inner} nodes
+ * @param feedsRoot whether they run a fragment that the root fragment reads
  * @param firstReplayedTaskId the first of the primary attempt's tasks whose output they repeat, or {@link #NO_TASK}
  * @param splits what the tasks scan, from one shared queue
  */
 public record TaskGroup(
         int fragmentId,
         boolean inner,
+        boolean feedsRoot,
         PlanNode root,
         int firstTaskId,
         int taskCount,

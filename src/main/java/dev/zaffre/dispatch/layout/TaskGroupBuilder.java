@@ -106,7 +106,7 @@ final class TaskGroupBuilder {
         return new Destination(workerIndex, firstTaskId, taskCount);
     }
 
-    TaskGroup toGroup(TaskLayout.LocalInputs inputs, List<List<Literal>> rangeBounds) {
+    TaskGroup toGroup(TaskLayout.LocalInputs inputs, Fragment root, List<List<Literal>> rangeBounds) {
         // A group without input streams can run again if its output is not retained.
         int replayedTaskId = replayedGroup != null && (replayedGroup.inputHop != null || inputs.hasRetainedOutputs())
                 ? replayedGroup.firstTaskId
@@ -115,6 +115,9 @@ final class TaskGroupBuilder {
         return new TaskGroup(
                 fragment.id(),
                 isInner(),
+                !isInner()
+                        && root.getSource() instanceof PlanNode.RemoteSource source
+                        && source.fragmentIds().contains(fragment.id()),
                 getRoot(),
                 firstTaskId,
                 taskCount,

@@ -12,6 +12,7 @@ import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
+import dev.zaffre.exchange.ResultSources;
 import dev.zaffre.exchange.RowHasher;
 import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.OperatorContext;
@@ -25,6 +26,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.testing.OperatorHarness;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -60,14 +62,29 @@ class SpoolTargetTest {
     void interruptedAttemptsSpoolEachRowOnce(@ForAll long seed) {
         Random random = new Random(seed);
         SpoolTarget target = new SpoolTarget(createPlan(false), writer, new MemoryShortage());
-        while (!target.isComplete()) {
-            runSplitAttempt(target, random);
-            writer.hasDelivered |= random.nextBoolean();
-            if (!target.isComplete()) {
-                target.prepareRetry();
-            }
-        }
+        runUntilComplete(target, random, Long.MAX_VALUE);
         assertThat(writer.values).containsExactlyInAnyOrderElementsOf(listValues(0, SPLIT_COUNT * ROWS_PER_SPLIT));
+    }
+
+    @Property(tries = 300, seed = "6")
+    void interruptedAttemptsSatisfyAnUnorderedLimitWithDistinctRows(@ForAll long seed) {
+        Random random = new Random(seed);
+        int offset = random.nextInt(2) * random.nextInt(350);
+        int limit = random.nextInt(350);
+        List<Fragment> fragments = new ArrayList<>(createPlan(false).fragments());
+        Fragment root = fragments.removeLast();
+        fragments.add(new Fragment(
+                2, new PlanNode.Limit(root.root(), offset, limit), Placement.ROOT, root.output(), 0, null));
+        QueryPlan plan = new QueryPlan(List.of(), List.of(), fragments, false, 0, 8);
+        SpoolTarget target = new SpoolTarget(plan, writer, new MemoryShortage());
+        assertThat(target.adaptPlan(plan).getRoot().root())
+                .isEqualTo(new PlanNode.Limit(root.root(), 0, offset + limit));
+
+        runUntilComplete(target, random, offset + limit);
+
+        assertThat(writer.values)
+                .doesNotHaveDuplicates()
+                .hasSize(Math.clamp(SPLIT_COUNT * ROWS_PER_SPLIT - offset, 0, limit));
     }
 
     @Example
@@ -94,6 +111,16 @@ class SpoolTargetTest {
         assertThat(writer.finished).isFalse();
     }
 
+    private void runUntilComplete(SpoolTarget target, Random random, long maxRowCount) {
+        while (!target.isComplete()) {
+            runSplitAttempt(target, random, maxRowCount);
+            writer.hasDelivered |= random.nextBoolean();
+            if (!target.isComplete()) {
+                target.prepareRetry();
+            }
+        }
+    }
+
     private FrameSink resumeAfter(List<Long> deliveredValues) {
         SpoolTarget target = new SpoolTarget(createPlan(true), writer, new MemoryShortage());
         writeFrame(openSink(target), Batch.NO_SOURCE, deliveredValues, false);
@@ -102,24 +129,32 @@ class SpoolTargetTest {
         return openSink(target);
     }
 
-    /** Writes frames of random sizes from the unfinished splits in random order, and may stop at any point. */
-    private void runSplitAttempt(SpoolTarget target, Random random) {
+    /** Writes frames of random sizes from the unfinished splits of two scans in random order, and may stop at any point. */
+    private void runSplitAttempt(SpoolTarget target, Random random, long maxRowCount) {
+        long remainingCount = maxRowCount;
         FrameSink sink = openSink(target);
         List<int[]> cursors = new ArrayList<>();
         for (int splitId = 0; splitId < SPLIT_COUNT; splitId++) {
-            if (!target.getCompleteSplitIds().contains(splitId)) {
+            if (!target.getCompleteSplits()
+                    .getOrDefault(splitId % 2, new BitSet())
+                    .get(splitId / 2)) {
                 cursors.add(new int[] {splitId, 0});
             }
         }
-        while (!cursors.isEmpty()) {
+        while (!cursors.isEmpty() && remainingCount > 0) {
             if (random.nextInt(12) == 0) {
                 return;
             }
             int[] cursor = cursors.get(random.nextInt(cursors.size()));
-            int count = 1 + random.nextInt(ROWS_PER_SPLIT - cursor[1]);
+            int count = (int) Math.min(remainingCount, 1 + random.nextInt(ROWS_PER_SPLIT - cursor[1]));
+            remainingCount -= count;
             List<Long> values = listValues(cursor[0] * ROWS_PER_SPLIT + cursor[1], count);
             cursor[1] += count;
-            writeFrame(sink, cursor[0], values, cursor[1] == ROWS_PER_SPLIT && random.nextBoolean());
+            writeFrame(
+                    sink,
+                    ResultSources.createSourceId(cursor[0] % 2, cursor[0] / 2),
+                    values,
+                    (cursor[1] == ROWS_PER_SPLIT || maxRowCount < Long.MAX_VALUE) && random.nextBoolean());
             cursors.removeIf(candidate -> candidate[1] == ROWS_PER_SPLIT);
         }
         sink.finish(SplitCoverage.NONE);
@@ -148,7 +183,8 @@ class SpoolTargetTest {
         Output gather = new Output.Gather(null);
         List<Fragment> fragments = List.of(
                 new Fragment(0, scan, Placement.SOURCE, ordered ? new Output.Merge(List.of()) : gather, 0, null),
-                new Fragment(1, new PlanNode.RemoteSource(List.of(0), TYPES), Placement.ROOT, gather, 0, null));
+                new Fragment(1, scan, Placement.SOURCE, gather, 0, null),
+                new Fragment(2, new PlanNode.RemoteSource(List.of(0, 1), TYPES), Placement.ROOT, gather, 0, null));
         return new QueryPlan(columns, List.of(), fragments, ordered, 0, 8);
     }
 
