@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.broadcast.cache.SectionCache;
 import dev.zaffre.broadcast.cache.SectionDownloader;
 import dev.zaffre.broadcast.cache.SectionId;
@@ -11,6 +12,7 @@ import dev.zaffre.broadcast.join.JoinDefinition;
 import dev.zaffre.broadcast.join.JoinIndex;
 import dev.zaffre.broadcast.join.JoinOperatorFactory;
 import dev.zaffre.broadcast.join.SelectionCache;
+import dev.zaffre.broadcast.join.SelectionCache.BuildFilter;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Futures;
@@ -38,6 +40,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The worker's side of broadcast joins: it builds, caches, relays and opens images. Creating a factory starts the load
@@ -119,24 +122,36 @@ public final class ImageStore implements AutoCloseable {
     public OperatorFactory createJoinFactory(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
         JoinDefinition join = new JoinDefinition(node, descriptor.keys());
         ImageHandle handle = openImage(descriptor, node.imageTypes(), join.findImageColumns(), fragment);
-        Expression filter = node.buildFilter();
+        return new JoinOperatorFactory(join, handle, acquireFilter(node.buildFilter(), node, descriptor));
+    }
+
+    /**
+     * Opens the image of a join for a scan that absorbs it; see {@link ImageDescriptor#hasSharedUniqueIntegerKey}. {@code
+     * imageFilter} is the part of the build filter that the scan leaves to the index.
+     */
+    public JoinIndex openJoinIndex(
+            BroadcastJoin node,
+            @Nullable Expression imageFilter,
+            ImageDescriptor descriptor,
+            FragmentContext fragment) {
+        BitSet columnIndexes = new JoinDefinition(node, descriptor.keys()).findImageColumns();
+        return new JoinIndex(
+                openImage(descriptor, node.imageTypes(), columnIndexes, fragment),
+                node.imageTypes(),
+                Lists.transform(descriptor.columns(), SectionDescriptor::id),
+                acquireFilter(imageFilter, node, descriptor));
+    }
+
+    private @Nullable BuildFilter acquireFilter(
+            @Nullable Expression filter, BroadcastJoin node, ImageDescriptor descriptor) {
         if (filter == null) {
-            return new JoinOperatorFactory(join, handle, null);
+            return null;
         }
         List<SectionId.ContentKey> keys = descriptor.listSections().stream()
                 .map(section -> section.id().getContentKey())
                 .toList();
-        return new JoinOperatorFactory(
-                join,
-                handle,
-                selections.acquire(
-                        filter, node.imageTypes(), keys, descriptor.index().id().shared()));
-    }
-
-    /** Opens the image of a join for a scan that absorbs it; see {@link ImageDescriptor#hasSharedUniqueIntegerKey}. */
-    public JoinIndex openJoinIndex(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
-        BitSet columnIndexes = new JoinDefinition(node, descriptor.keys()).findImageColumns();
-        return new JoinIndex(openImage(descriptor, node.imageTypes(), columnIndexes, fragment), node.imageTypes());
+        return selections.acquire(
+                filter, node.imageTypes(), keys, descriptor.index().id().shared());
     }
 
     public OperatorFactory createImageRowsFactory(

@@ -4,13 +4,13 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 
 /** Kernels for integers of a fixed number of bits. They may read and overwrite 8 bytes past the packed form. */
-final class BitPacking {
+public final class BitPacking {
     /** A wider value may not fit the word at its first byte, so the next width is 64. */
     static final int MAX_UNALIGNED_WIDTH = 56;
 
     private BitPacking() {}
 
-    static int countBits(long unsignedValue) {
+    public static int countBits(long unsignedValue) {
         return Long.SIZE - Long.numberOfLeadingZeros(unsignedValue);
     }
 
@@ -19,7 +19,7 @@ final class BitPacking {
     }
 
     /** Writes the low {@code width} bits of each {@code value - base}, and returns the end address. */
-    static long pack(Buffer values, int count, long base, int width, long target) {
+    public static long pack(Buffer values, int count, long base, int width, long target) {
         if (width == Long.SIZE) {
             packWords(values, count, base, new Buffer(target, 8L * count));
         } else if (width > 0) {

@@ -29,6 +29,7 @@ public final class Dictionary {
     private final ByteArena bytes;
 
     private volatile int size;
+    private volatile boolean hasOverflowed;
 
     /** Creates a dictionary for {@code capacity} strings, the empty one included, of {@code maxByteCount} in all. */
     public Dictionary(MemoryContext memory, int capacity, long maxByteCount) {
@@ -53,6 +54,7 @@ public final class Dictionary {
         }
         int code = size;
         if (code == capacity || bytes.getAllocatedBytes() + length > maxByteCount) {
+            hasOverflowed = true;
             return FULL;
         }
         long copyAddress = bytes.allocate(length);
@@ -73,6 +75,11 @@ public final class Dictionary {
     /** Returns the number of strings. It is above every code that the caller has seen, and may grow at any time. */
     public int getSize() {
         return size;
+    }
+
+    /** Returns whether a string has not fitted. */
+    public boolean hasOverflowed() {
+        return hasOverflowed;
     }
 
     public long getAddress(long code) {

@@ -21,6 +21,10 @@ public final class Hashing {
         return mix(fold(hash, word));
     }
 
+    public static long hashText(String text) {
+        return text.chars().asLongStream().reduce(text.length(), Hashing::combine);
+    }
+
     /** Returns the bits of {@code value}, with one representation for both zeros and one for every NaN. */
     public static long normalizeDouble(double value) {
         return Double.doubleToLongBits(value + 0.0);

@@ -34,7 +34,7 @@ public final class Packing {
     }
 
     /** Expands {@code count} bits from {@code firstBit} on into bytes of 0 or 1. */
-    static void unpackFlags(long bitmap, int firstBit, int count, long flags) {
+    public static void unpackFlags(long bitmap, int firstBit, int count, long flags) {
         long source = bitmap + (firstBit >>> 3);
         int shift = firstBit & 7;
         for (int index = 0; index < count; index += 8) {

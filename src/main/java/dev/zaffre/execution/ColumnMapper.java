@@ -1,17 +1,39 @@
 package dev.zaffre.execution;
 
+import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Vector;
 import org.jspecify.annotations.Nullable;
 
-/** Computes one column from another, row by row and without errors. It belongs to one task. */
+/** Computes one column from another, row by row. It belongs to one task. */
 public interface ColumnMapper {
     /**
-     * Returns an object that is equal for two mappers only if they give equal vectors, with the same dictionary. It is
-     * absent if the output is too wide to cache, and must be for flat strings.
+     * Names a function that raises no errors, in every process.
+     *
+     * @param family stays the same when a new table version replaces the function
+     * @param version is equal only for functions with equal results, dictionary codes included
      */
-    @Nullable
-    Object getCacheKey();
+    record Identity(long family, long version) {}
 
     /** Maps up to a batch of rows. The result is valid until the next call. */
     Vector map(Vector input, int rowCount);
+
+    /** Returns the identity under which results may be stored; absent if they may not, as flat strings. */
+    default @Nullable Identity getIdentity() {
+        return null;
+    }
+
+    /** Returns the dictionary of the results, if they are codes. */
+    default @Nullable Dictionary getDictionary() {
+        return null;
+    }
+
+    /** Returns whether {@link #update} accepts the results of {@code earlierVersion} of this mapper's family. */
+    default boolean canUpdate(long earlierVersion) {
+        return false;
+    }
+
+    /** Returns what {@link #map} does, at less cost, given the {@code earlierResults} for the same input. */
+    default Vector update(Vector input, Vector earlierResults, int rowCount) {
+        return map(input, rowCount);
+    }
 }

@@ -10,25 +10,13 @@ import org.jspecify.annotations.Nullable;
  * {@link Operator#hasUnboundedRowCost}, in the time and the memory that a call takes.
  */
 final class PipelineStage {
-    private static final double MAX_CALL_NANOS = 1e6;
-    /** The rows of the first slice. Time alone never makes a slice smaller, because part of it does not depend on the rows. */
-    private static final int MIN_TIMED_ROW_COUNT = 4;
-
-    private static final int MAX_GROWTH_FACTOR = 8;
 
     final Operator operator;
     final OperatorContext context;
-    private boolean isMeasured;
+    private @Nullable SliceSizer sizer;
     private @Nullable Batch input;
     private int nextRow;
-    private int maxSliceRowCount;
     private int sliceRowCount;
-    /** The most time and memory that one call has taken since the last slice began. */
-    private long maxCallNanos;
-
-    private long maxCallBytes;
-    private long callStartNanos;
-    private long callStartBytes;
 
     PipelineStage(Operator operator, OperatorContext context) {
         this.operator = operator;
@@ -41,9 +29,8 @@ final class PipelineStage {
     }
 
     void addInput(Batch batch) {
-        if (sliceRowCount == 0) {
-            isMeasured = operator.hasUnboundedRowCost();
-            maxSliceRowCount = isMeasured ? MIN_TIMED_ROW_COUNT : Integer.MAX_VALUE;
+        if (sliceRowCount == 0 && operator.hasUnboundedRowCost()) {
+            sizer = new SliceSizer(context);
         }
         input = batch;
         nextRow = 0;
@@ -51,9 +38,7 @@ final class PipelineStage {
     }
 
     void addNextSlice() {
-        if (isMeasured && sliceRowCount > 0) {
-            adaptSliceSize();
-        }
+        int maxSliceRowCount = sizer == null ? Integer.MAX_VALUE : sizer.computeNextSize(sliceRowCount);
         Batch batch = requireNonNull(input);
         Batch slice = batch.sliceWithin(nextRow, maxSliceRowCount, Batch.MAX_BYTE_COUNT);
         sliceRowCount = slice.rowCount();
@@ -74,30 +59,15 @@ final class PipelineStage {
         return batch;
     }
 
-    /** A slice that was short for lack of rows, and within the bounds, says nothing against the current size. */
-    private void adaptSliceSize() {
-        double rowCountByTime = Math.max(MIN_TIMED_ROW_COUNT, sliceRowCount * MAX_CALL_NANOS / maxCallNanos);
-        double rowCount = Math.min(rowCountByTime, (double) sliceRowCount * Batch.MAX_BYTE_COUNT / maxCallBytes);
-        maxSliceRowCount = rowCount < sliceRowCount
-                ? Math.max(1, (int) rowCount)
-                : Math.min(
-                        context.getBatchSize(),
-                        Math.clamp((long) rowCount, maxSliceRowCount, MAX_GROWTH_FACTOR * maxSliceRowCount));
-        maxCallNanos = 0;
-        maxCallBytes = 0;
-    }
-
     private void beginCall() {
-        if (isMeasured) {
-            callStartNanos = System.nanoTime();
-            callStartBytes = context.getMemory().getTotalAllocatedBytes();
+        if (sizer != null) {
+            sizer.beginCall();
         }
     }
 
     private void endCall() {
-        if (isMeasured) {
-            maxCallNanos = Math.max(maxCallNanos, System.nanoTime() - callStartNanos);
-            maxCallBytes = Math.max(maxCallBytes, context.getMemory().getTotalAllocatedBytes() - callStartBytes);
+        if (sizer != null) {
+            sizer.endCall();
         }
     }
 }

@@ -13,6 +13,7 @@ import dev.zaffre.storage.manifest.ContentHash;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestCodec;
+import dev.zaffre.storage.manifest.StagingDirectory;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.File;
 import java.io.IOException;
@@ -148,7 +149,7 @@ public final class LocalImport {
                     && (!last.blobIds().equals(currentIds) || isComplete(last.blobIds()))) {
                 return new ImportedTable(name, last, currentIds, null);
             }
-            manifest = copyTable(SourceTable.open(name, source));
+            manifest = convertTable(SourceTable.open(name, source));
         } catch (ZaffreException e) {
             ImportedTable kept = keepTable(name, previous, e.getMessage());
             if (kept.blobIds() != null) {
@@ -176,6 +177,14 @@ public final class LocalImport {
         return ContentHash.compute(description.toString());
     }
 
+    private Manifest convertTable(SourceTable table) {
+        try (StagingDirectory staging = nodes.getFirst().createStagingDirectory()) {
+            return copyTable(table.convert(List.of(), staging));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private Manifest copyTable(SourceTable table) {
         Manifest manifest = assignWorkers(table.createManifest());
         forEachInParallel(IntStream.range(0, manifest.entries().size()).boxed().toList(), fileIndex -> {
@@ -183,7 +192,7 @@ public final class LocalImport {
             Manifest.Entry entry = manifest.entries().get(fileIndex);
             for (String workerId : entry.workerIds()) {
                 if (!hasCopy(workerId, entry)) {
-                    requireNonNull(workers.get(workerId)).writeCopy(file.getIndex(), file::writeContent);
+                    requireNonNull(workers.get(workerId)).writeCopy(file.index(), file::writeContent);
                 }
             }
         });

@@ -2,7 +2,9 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
@@ -16,7 +18,8 @@ import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.Partitions;
-import dev.zaffre.storage.parquet.ParquetLayout;
+import dev.zaffre.storage.manifest.StagingDirectory;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +59,8 @@ public final class SourceTable {
         for (SourceFile file : files) {
             checkSameColumns(
                     fileNames.getFirst(), typesByName, file.file().name(), collectTypes(file, getPartitionType));
-            List<ParquetLayout.SplitLayout> fileSplits = file.parquet().layout().splits();
-            for (int index = 0; index < fileSplits.size(); index++) {
-                splits.add(new SourceSplit(file, index, fileSplits.get(index).rowCount()));
+            for (int index = 0; index < file.index().getSplitCount(); index++) {
+                splits.add(new SourceSplit(file, index, file.index().getRowCount(index)));
             }
         }
     }
@@ -72,10 +78,30 @@ public final class SourceTable {
             throw new ZaffreException(ErrorCode.DATA_CORRUPT, "Directory " + directory + " has no Parquet files");
         }
         List<SourceFile> files = paths.parallelStream()
-                .map(path ->
-                        withMemory(memory -> SourceFile.open(path, name + "/" + directory.relativize(path), memory)))
+                .map(path -> SourceFile.open(path, name + "/" + directory.relativize(path)))
                 .toList();
         return new SourceTable(name, files);
+    }
+
+    /** Returns this table as segment files in {@code staging}, which are what a cluster stores. */
+    SourceTable convert(List<String> clusteringKey, StagingDirectory staging) throws IOException {
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+            List<Future<SourceFile>> conversions = files.stream()
+                    .map(file -> executor.submit(() -> file.convert(clusteringKey, staging.createFilePath())))
+                    .toList();
+            try {
+                List<SourceFile> segmentFiles = new ArrayList<>();
+                for (Future<SourceFile> conversion : conversions) {
+                    segmentFiles.add(Uninterruptibles.getUninterruptibly(conversion));
+                }
+                return new SourceTable(name, segmentFiles);
+            } catch (ExecutionException e) {
+                conversions.forEach(conversion -> conversion.cancel(false));
+                Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), IOException.class);
+                throw ZaffreException.from(e);
+            }
+        }
     }
 
     /** Returns the columns of a supported type. */
@@ -113,7 +139,7 @@ public final class SourceTable {
         List<Column> columns = getColumns();
         List<Manifest.Entry> entries = createEntries();
         Map<Long, FileIndex> indexesByFileId =
-                files.stream().collect(Collectors.toMap(file -> file.file().id(), SourceFile::getIndex));
+                files.stream().collect(Collectors.toMap(file -> file.file().id(), SourceFile::index));
         double rate = FileSample.computeRate(splits.size());
         return Manifest.of(
                 computeSchema(entries),
@@ -153,7 +179,7 @@ public final class SourceTable {
 
     private List<Manifest.Entry> createEntries() {
         List<Column> columns = getColumns();
-        return files.stream().map(file -> file.getIndex().createEntry(columns)).toList();
+        return files.stream().map(file -> file.index().createEntry(columns)).toList();
     }
 
     private TableSchema computeSchema(List<Manifest.Entry> entries) {
@@ -175,8 +201,8 @@ public final class SourceTable {
 
     private static Map<String, @Nullable Type> collectTypes(SourceFile file, Function<String, Type> getPartitionType) {
         Map<String, @Nullable Type> types = new LinkedHashMap<>();
-        file.parquet().columnNames().forEach(columnName -> types.put(columnName, null));
-        file.parquet().layout().columns().forEach(column -> types.put(column.name(), column.type()));
+        file.columnNames().forEach(columnName -> types.put(columnName, null));
+        file.index().listColumns().forEach(column -> types.put(column.name(), column.type()));
         for (String columnName : Partitions.parseValues(file.file().name()).keySet()) {
             if (!types.containsKey(columnName)) {
                 types.put(columnName, getPartitionType.apply(columnName));

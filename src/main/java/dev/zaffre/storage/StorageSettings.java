@@ -15,7 +15,7 @@ public final class StorageSettings {
 
     public static final Setting<CacheMode> COLUMN_CACHE = Setting.ofEnum(
             "storage.column_cache",
-            "on or off: whether a worker keeps decoded columns in its share of worker.cache_limit.",
+            "on or off: whether a worker keeps often read columns in its share of worker.cache_limit.",
             CacheMode.ON);
     public static final Setting<String> WRITER = Setting.ofString(
             "storage.writer",

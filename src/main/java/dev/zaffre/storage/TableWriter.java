@@ -16,6 +16,7 @@ import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.Rebalancer;
+import dev.zaffre.storage.manifest.StagingDirectory;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
@@ -99,13 +100,16 @@ final class TableWriter {
         if (source.onWorkers()) {
             return importShards(new DirectoryImport(name, source.directory()), state, workers, replicaCount);
         }
-        SourceTable table = SourceTable.open(name, Path.of(source.directory()));
-        Manifest manifest = Holdings.createRing(workers).assignRoundRobin(table.createManifest(), replicaCount);
-        for (SourceFile file : table.getFiles()) {
-            directory.writeLink(file.getIndex(), file.path());
+        try (StagingDirectory staging = directory.createStagingDirectory()) {
+            SourceTable table =
+                    SourceTable.open(name, Path.of(source.directory())).convert(List.of(), staging);
+            Manifest manifest = Holdings.createRing(workers).assignRoundRobin(table.createManifest(), replicaCount);
+            for (SourceFile file : table.getFiles()) {
+                directory.writeLink(file.index(), file.path());
+            }
+            return workerCalls.repeatAfterWorkerLoss(
+                    state.drainedWorkerIds(), targets -> storeReplicas(manifest, targets, _ -> List.of(ownAddress)));
         }
-        return workerCalls.repeatAfterWorkerLoss(
-                state.drainedWorkerIds(), targets -> storeReplicas(manifest, targets, _ -> List.of(ownAddress)));
     }
 
     private Manifest importShards(DirectoryImport request, CatalogState state, List<Worker> workers, int replicaCount) {

@@ -13,6 +13,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.StagingDirectory;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.storage.replica.FileTransfer;
@@ -24,8 +25,9 @@ import dev.zaffre.storage.replica.StorageMessages.Sample;
 import dev.zaffre.storage.replica.StorageMessages.SampleRequest;
 import dev.zaffre.storage.scan.ColumnCache;
 import dev.zaffre.storage.scan.DerivedColumn;
+import dev.zaffre.storage.scan.DerivedStore;
 import dev.zaffre.storage.scan.ScanFactory;
-import dev.zaffre.storage.scan.ScanMetrics;
+import dev.zaffre.storage.scan.ScanResources;
 import dev.zaffre.storage.scan.ScanSplit;
 import dev.zaffre.storage.scan.TopNThreshold;
 import dev.zaffre.transport.Connection;
@@ -46,8 +48,7 @@ public final class WorkerStorage implements AutoCloseable {
     private final CompletableFuture<Empty> drained = new CompletableFuture<>();
     private final Path nodeDirectory;
     private final Reconciler reconciler;
-    private final ColumnCache cache;
-    private final ScanMetrics scanMetrics;
+    private final ScanResources scanResources;
 
     /** Registers handlers, so {@code transport} is not started yet. The cache may fill {@code cachePool}. */
     public WorkerStorage(NodeOptions options, Transport transport, MemoryPool cachePool, Metrics metrics) {
@@ -66,8 +67,10 @@ public final class WorkerStorage implements AutoCloseable {
                     ErrorCode.INVALID_CONFIGURATION, "Cannot use the directory " + options.directory() + ": " + e, e);
         }
         boolean isCacheOn = configuration.get(StorageSettings.COLUMN_CACHE) == CacheMode.ON;
-        cache = new ColumnCache(cachePool, isCacheOn ? cachePool.getLimit() : 0);
-        scanMetrics = ScanMetrics.register(metrics);
+        scanResources = new ScanResources(
+                new ColumnCache(cachePool, isCacheOn ? cachePool.getLimit() : 0),
+                new DerivedStore(nodeDirectory.resolve("derived"), reconciler.getFiles()::getSizesByFileId),
+                metrics);
         registerHandlers(transport, directory);
         reconciler.start(
                 executor,
@@ -107,13 +110,7 @@ public final class WorkerStorage implements AutoCloseable {
             List<Split> splits,
             FragmentContext fragment) {
         return new ScanFactory(
-                scan,
-                derivedColumns,
-                threshold,
-                Lists.transform(splits, this::resolveSplit),
-                fragment,
-                cache,
-                scanMetrics);
+                scan, derivedColumns, threshold, Lists.transform(splits, this::resolveSplit), fragment, scanResources);
     }
 
     /**
@@ -125,15 +122,10 @@ public final class WorkerStorage implements AutoCloseable {
                 splits, (split, column) -> getIndex(split.fileId()).getStatistics(split.indexInFile(), column));
     }
 
-    /** Returns the bytes that the column cache may hold; 0 if it is off. */
-    public long getCacheLimit() {
-        return cache.getLimit();
-    }
-
     @Override
     public void close() {
         executor.shutdownNow();
-        cache.close();
+        scanResources.close();
     }
 
     private ScanSplit resolveSplit(Split split) {
@@ -175,12 +167,15 @@ public final class WorkerStorage implements AutoCloseable {
     }
 
     private Manifest importDirectory(DirectoryImport request) throws IOException {
-        SourceTable table = SourceTable.open(request.tableName(), nodeDirectory.resolve(request.directory()));
-        reconciler.beginChange();
-        for (SourceFile file : table.getFiles()) {
-            reconciler.getFiles().writeCopy(file.getIndex(), file::writeContent);
+        try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
+            SourceTable table = SourceTable.open(request.tableName(), nodeDirectory.resolve(request.directory()))
+                    .convert(List.of(), staging);
+            reconciler.beginChange();
+            for (SourceFile file : table.getFiles()) {
+                reconciler.getFiles().writeCopy(file.index(), file::writeContent);
+            }
+            reconciler.reportFiles();
+            return table.createManifest();
         }
-        reconciler.reportFiles();
-        return table.createManifest();
     }
 }

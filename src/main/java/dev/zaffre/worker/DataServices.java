@@ -7,6 +7,6 @@ import dev.zaffre.storage.WorkerStorage;
 /**
  * The sources of data that a worker's tasks read.
  *
- * @param joinIndexLimit the cache bytes up to which a scan absorbs its joins; see {@link JoinedScan}
+ * @param usesJoinIndexes whether a scan absorbs its joins; see {@link JoinedScan}
  */
-record DataServices(WorkerStorage storage, ImageStore images, LookupService lookups, long joinIndexLimit) {}
+record DataServices(WorkerStorage storage, ImageStore images, LookupService lookups, boolean usesJoinIndexes) {}

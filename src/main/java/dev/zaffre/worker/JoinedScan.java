@@ -25,9 +25,9 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Turns the many-to-one joins that follow a scan into columns and conditions of that scan. The column cache then holds
- * the matching image row of each fact row and the narrow dimension columns beside the stored ones, so a repeated join reads
- * memory sequentially, and a dimension filter is one more comparison on packed values.
+ * Turns the many-to-one joins that follow a scan into columns and conditions of that scan. The worker then stores
+ * the matching image row of each fact row and the narrow dimension columns beside the table's, so a repeated join reads
+ * them sequentially, and a dimension filter is one more comparison on packed values.
  */
 final class JoinedScan {
     private final PlanNode.Scan storedScan;
@@ -44,7 +44,7 @@ final class JoinedScan {
     }
 
     static boolean canAbsorb(BroadcastJoin join, ImageDescriptor image) {
-        if (!image.hasSharedUniqueIntegerKey(join.imageTypes()) || filtersFlatStrings(join, image)) {
+        if (!image.hasSharedUniqueIntegerKey(join.imageTypes())) {
             return false;
         }
         boolean hasCondition = join.buildFilter() != null || join.residual() != null;
@@ -61,13 +61,29 @@ final class JoinedScan {
         };
     }
 
-    /** A scan would test such a string for each fact row, whereas a join operator tests it once for each image row. */
-    private static boolean filtersFlatStrings(BroadcastJoin join, ImageDescriptor image) {
-        Expression filter = join.buildFilter();
-        return filter != null
-                && Expressions.findColumns(filter).stream()
-                        .anyMatch(column -> join.imageTypes().get(column).getLayout() == Layout.STRING
-                                && image.isWideColumn(column));
+    /**
+     * Returns the conjuncts of the build filter from the first that reads flat strings on. Such strings are not stored for
+     * each fact row, so the {@link JoinIndex} tests them, at most about once for each image row.
+     */
+    static List<Expression> findImageConjuncts(BroadcastJoin join, ImageDescriptor image) {
+        return Expressions.splitConjuncts(join.buildFilter()).stream()
+                .dropWhile(conjunct -> !readsFlatStrings(conjunct, join, image))
+                .filter(conjunct -> readsFlatStrings(conjunct, join, image) || !comparesColumnWithLiteral(conjunct))
+                .toList();
+    }
+
+    private static boolean readsFlatStrings(Expression conjunct, BroadcastJoin join, ImageDescriptor image) {
+        return Expressions.findColumns(conjunct).stream()
+                .anyMatch(column ->
+                        join.imageTypes().get(column).getLayout() == Layout.STRING && image.isWideColumn(column));
+    }
+
+    /** Such a condition raises no error, and is not true for NULL. */
+    private static boolean comparesColumnWithLiteral(Expression conjunct) {
+        return conjunct instanceof Call call
+                && call.function().isComparison()
+                && call.arguments().getFirst() instanceof ColumnReference
+                && call.arguments().getLast() instanceof Literal;
     }
 
     /** Makes the scan emit what {@code join} would emit for the scan's rows. */
@@ -81,9 +97,9 @@ final class JoinedScan {
                 _ -> addColumn(
                         join.imageTypes().get(imageColumn),
                         rowColumn,
-                        context -> index.createValueMapper(imageColumn, outer, context)));
+                        context -> index.createValueMapper(imageColumn, context)));
         if (!outer) {
-            addConditions(join, rowColumn, toValueColumn);
+            addConditions(join, findImageConjuncts(join, image), index, rowColumn, toValueColumn);
         }
         List<Integer> joinOutputs =
                 new ArrayList<>(join.probeOutputs().stream().map(outputs::get).toList());
@@ -108,14 +124,26 @@ final class JoinedScan {
         return derivedColumns;
     }
 
-    /** The match is tested first, so that no condition sees the arbitrary values of a row without one. */
-    private void addConditions(BroadcastJoin join, int rowColumn, IntUnaryOperator toValueColumn) {
-        conjuncts.add(new Call(
-                join.joinType() == JoinType.ANTI ? ScalarFunction.EQUAL : ScalarFunction.GREATER_THAN,
-                List.of(new ColumnReference(rowColumn, Type.INTEGER), Literal.of(Type.INTEGER, JoinIndex.NO_MATCH)),
-                Type.BOOLEAN));
-        for (Expression conjunct : Expressions.splitConjuncts(join.buildFilter())) {
-            conjuncts.add(Expressions.remapColumns(conjunct, toValueColumn));
+    /** The first condition rejects the rows without a match, so that no other sees them. */
+    private void addConditions(
+            BroadcastJoin join,
+            List<Expression> imageConjuncts,
+            JoinIndex index,
+            int rowColumn,
+            IntUnaryOperator toValueColumn) {
+        List<Expression> columnConjuncts = new ArrayList<>(Expressions.splitConjuncts(join.buildFilter()));
+        columnConjuncts.removeAll(imageConjuncts);
+        if (columnConjuncts.isEmpty() || !comparesColumnWithLiteral(columnConjuncts.getFirst())) {
+            int matchColumn = addColumn(Type.BOOLEAN, rowColumn, index::createMatchMapper);
+            conjuncts.add(new Call(
+                    join.joinType() == JoinType.ANTI ? ScalarFunction.IS_NULL : ScalarFunction.IS_NOT_NULL,
+                    List.of(new ColumnReference(matchColumn, Type.BOOLEAN)),
+                    Type.BOOLEAN));
+        }
+        columnConjuncts.forEach(conjunct -> conjuncts.add(Expressions.remapColumns(conjunct, toValueColumn)));
+        if (!imageConjuncts.isEmpty()) {
+            conjuncts.add(
+                    new ColumnReference(addColumn(Type.BOOLEAN, rowColumn, index::createFilterMapper), Type.BOOLEAN));
         }
         int probeCount = outputs.size();
         for (Expression conjunct : Expressions.splitConjuncts(join.residual())) {

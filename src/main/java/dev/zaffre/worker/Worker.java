@@ -129,6 +129,6 @@ public final class Worker implements Node {
                 () -> columnPool.getUsedBytes() + images.getAllocatedBytes() + lookups.getCachedBytes());
         WorkerStorage storage = new WorkerStorage(options, transport, columnPool, metrics);
         boolean isJoinIndexOn = configuration.get(WorkerSettings.JOIN_INDEX) == CacheMode.ON;
-        return new DataServices(storage, images, lookups, isJoinIndexOn ? storage.getCacheLimit() : 0);
+        return new DataServices(storage, images, lookups, isJoinIndexOn);
     }
 }

@@ -7,6 +7,8 @@ import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.scan.ScanFactory;
 import dev.zaffre.storage.scan.TopNThreshold;
@@ -16,8 +18,6 @@ import java.util.function.IntFunction;
 
 /** The scan of a task group, with the joins that a {@link JoinedScan} absorbs. */
 final class WorkerScan implements ScanStep {
-    /** What a row of a scan with its joined columns typically takes in the cache. */
-    private static final int CACHED_BYTES_PER_ROW = 48;
 
     private final List<JoinIndex> indexes = new ArrayList<>();
     private final ScanFactory factory;
@@ -36,16 +36,14 @@ final class WorkerScan implements ScanStep {
             TaskGroup group, IntFunction<ImageDescriptor> images, DataServices services, FragmentContext fragment) {
         List<PlanNode> steps = group.root().listSteps();
         JoinedScan scan = new JoinedScan((PlanNode.Scan) steps.getFirst());
-        // Joining every row of a split, whether or not it passes the filters, pays only if the result stays cached.
-        long rowCount = group.countScannedRows();
-        boolean fitsCache = rowCount * CACHED_BYTES_PER_ROW < services.joinIndexLimit();
-        for (PlanNode step : steps.subList(1, fitsCache ? steps.size() : 1)) {
+        for (PlanNode step : steps.subList(1, services.usesJoinIndexes() ? steps.size() : 1)) {
             if (!(step instanceof PlanNode.BroadcastJoin join)
                     || !JoinedScan.canAbsorb(join, images.apply(join.imageId()))) {
                 break;
             }
             ImageDescriptor image = images.apply(join.imageId());
-            indexes.add(services.images().openJoinIndex(join, image, fragment));
+            Expression imageFilter = Expressions.combineConjuncts(JoinedScan.findImageConjuncts(join, image));
+            indexes.add(services.images().openJoinIndex(join, imageFilter, image, fragment));
             scan.absorb(join, image, indexes.getLast());
         }
         PlanNode.Scan joinedScan = scan.toScan();

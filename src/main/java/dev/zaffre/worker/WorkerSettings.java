@@ -23,7 +23,7 @@ public final class WorkerSettings {
             configuration -> configuration.get(NodeSettings.MEMORY) / 2);
     public static final Setting<CacheMode> JOIN_INDEX = Setting.ofEnum(
             "worker.join_index",
-            "Whether the column cache also holds, for each fact row, its dimension row and narrow dimension columns.",
+            "Whether a worker stores, for each fact row, its dimension row and narrow dimension columns.",
             CacheMode.ON);
     public static final List<Setting<?>> ALL = List.of(THREADS, MEMORY_LIMIT, CACHE_LIMIT, JOIN_INDEX);
 

@@ -98,9 +98,9 @@ class BroadcastJoinTest {
                 .isEqualTo(probeRows);
     }
 
-    /** A selective filter leaves a key filter of under 2 KB, and the other one a bitmap of 5 KB. */
+    /** Each filter leaves a bitmap of 5 KB, and a selective one also a key filter of under 2 KB. */
     @ParameterizedTest
-    @CsvSource({"1, 1, 2000", "1000003, 1, 2000", "1000003, 30, 6000"})
+    @CsvSource({"1, 1, 7200", "1000003, 1, 7200", "1000003, 30, 6000"})
     void recurringFilterIsCachedAndGivesTheSameRows(long keyStride, long bound, long maxSelectionSize) {
         List<List<Object>> rows = LongStream.range(0, 40_000)
                 .mapToObj(row -> List.<Object>of(row * keyStride, row % 40))

@@ -156,7 +156,7 @@ class ScanTest {
     }
 
     @Test
-    void concurrentTasksShareTheSplitsAndLoadEachChunkOnce() {
+    void concurrentTasksShareTheSplits() {
         cluster.startNodes(1);
         try (TableSnapshot snapshot = cluster.getWriter().pinTables();
                 OperatorHarness harness = new OperatorHarness(100)) {
@@ -184,10 +184,20 @@ class ScanTest {
                             .mapToLong(index -> index / 3)
                             .toArray());
             assertThat(queries).allMatch(query -> query.getCompletedSplitCount() == splits.size());
-            assertThat(new String(cluster.getWorker(WORKER).metrics().formatText(), StandardCharsets.UTF_8))
-                    .contains("zaffre_column_cache_misses_total "
-                            + splits.size() * scan.columns().size() + ".0");
         }
+    }
+
+    @Test
+    void aChunkIsCachedAtItsSecondRead() {
+        cluster.startNodes(1);
+
+        for (int count = 0; count < 4; count++) {
+            assertThat(cluster.readTable("t")).isEqualTo(allRows);
+        }
+
+        // Six splits of 13 stored columns.
+        assertThat(new String(cluster.getWorker(WORKER).metrics().formatText(), StandardCharsets.UTF_8))
+                .contains("zaffre_column_cache_misses_total " + 2 * 6 * 13 + ".0");
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.StagingDirectory;
 import dev.zaffre.storage.manifest.ValueOrder;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetFile;
@@ -26,6 +27,7 @@ import dev.zaffre.testing.RandomRows;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +35,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
@@ -67,6 +68,9 @@ class SourceTableTest {
 
     @TempDir
     Path directory;
+
+    @TempDir
+    Path stagingDirectory;
 
     @ParameterizedTest
     @ValueSource(
@@ -249,36 +253,34 @@ class SourceTableTest {
     }
 
     @Test
-    void boundsInAnUnknownColumnOrderAreIgnored() throws IOException {
+    void statisticsComeFromTheValuesAndNotFromTheFooter() throws IOException {
         Path file = directory.resolve("a.parquet");
-        DuckDb.writeParquet(file, "SELECT 'a' AS text");
-        byte[] content = Files.readAllBytes(file);
-        // The footer ends with a list of one union, whose field 1 is TYPE_ORDER.
-        assertThat(content[content.length - 12]).isEqualTo((byte) 0x1C);
-        content[content.length - 12] = 0x7C;
-        Files.write(file, content);
-
-        assertThat(readFileStatistics().get("text")).isEqualTo(new ChunkStatistics(null, null, false, true));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"another writer, false", "parquet-mr-trino version 476 (build n/a), true"})
-    void withoutColumnOrdersOnlySignedBoundsAndThoseOfAKnownWriterCount(String createdBy, boolean hasTextBounds)
-            throws IOException {
-        Path file = directory.resolve("a.parquet");
-        DuckDb.writeParquet(file, "SELECT 'a' AS text, 7 AS number");
+        DuckDb.writeParquet(file, "SELECT unnest([7, NULL, 9]) AS number");
         byte[] content = Files.readAllBytes(file);
         int offset = (int) ParquetFile.findFooterOffset(MemorySegment.ofArray(content));
         FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(content, offset, content.length));
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         output.write(content, 0, offset);
-        Util.writeFileMetaData(footer.setCreated_by(createdBy).setColumn_orders(null), output);
+        footer.getRow_groups()
+                .getFirst()
+                .getColumns()
+                .getFirst()
+                .getMeta_data()
+                .getStatistics()
+                .setNull_count(0)
+                .setMax_value(new byte[4]);
+        Util.writeFileMetaData(footer, output);
         output.write(Ints.toByteArray(Integer.reverseBytes(output.size() - offset)));
         output.write(content, 0, 4);
         Files.write(file, output.toByteArray());
 
-        assertThat(readFileStatistics().get("number")).isEqualTo(new ChunkStatistics("7", "7", false, true));
-        assertThat(readFileStatistics().get("text").minimum() != null).isEqualTo(hasTextBounds);
+        assertThat(convertTable()
+                        .createManifest()
+                        .entries()
+                        .getFirst()
+                        .statistics()
+                        .get("number"))
+                .isEqualTo(new ChunkStatistics("7", "9", true, true));
     }
 
     @Test
@@ -288,18 +290,22 @@ class SourceTableTest {
                 "SELECT range AS id, 'c' || hash(range) % 40 AS category, range // 4096 AS day FROM range(409600)",
                 "ROW_GROUP_SIZE 4096");
 
-        assertThat(SourceTable.open(directory).computeSchema().columns())
+        assertThat(convertTable().computeSchema().columns())
                 .extracting(TableColumn::distinctCount)
                 .containsExactly(409_600L, 40L, 100L);
     }
 
-    private Map<String, ChunkStatistics> readFileStatistics() {
-        return SourceTable.open(directory).createManifest().entries().getFirst().statistics();
+    private SourceTable convertTable() {
+        try {
+            return SourceTable.open(directory).convert(List.of(), new StagingDirectory(stagingDirectory));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void readFile(Path file, byte[] content) throws IOException {
         Files.write(file, content);
-        SourceTable table = SourceTable.open(directory);
+        SourceTable table = convertTable();
         readRows(table);
         table.createManifest();
     }
@@ -317,7 +323,7 @@ class SourceTableTest {
     }
 
     private void assertMatchesDuckDb(String fileName) {
-        SourceTable table = SourceTable.open(directory);
+        SourceTable table = convertTable();
         String columns = table.getColumns().stream()
                 .map(column -> '"' + column.name() + '"')
                 .collect(Collectors.joining(", "));

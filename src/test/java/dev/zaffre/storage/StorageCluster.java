@@ -13,6 +13,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
+import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.storage.scan.ScanFactory;
@@ -123,6 +124,7 @@ final class StorageCluster implements AutoCloseable {
                             (_, request) -> SourceTable.open(
                                             request.tableName(),
                                             root.resolve(id).resolve(request.directory()))
+                                    .convert(List.of(), new StorageDirectory(root.resolve(id)).createStagingDirectory())
                                     .createManifest());
         }
         transport.start();

@@ -72,8 +72,8 @@ public final class ColumnSection {
         return rowCount;
     }
 
-    public boolean hasDictionary() {
-        return dictionary != null;
+    public @Nullable Dictionary getDictionary() {
+        return dictionary;
     }
 
     /**

@@ -62,6 +62,13 @@ final class ImageOperator implements Operator {
     }
 
     @Override
+    public void releaseBuffers() {
+        if (delegate != null) {
+            delegate.releaseBuffers();
+        }
+    }
+
+    @Override
     public void close() {
         if (delegate != null) {
             delegate.close();

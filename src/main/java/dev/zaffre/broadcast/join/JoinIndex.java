@@ -1,38 +1,51 @@
 package dev.zaffre.broadcast.join;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.broadcast.cache.SectionId;
+import dev.zaffre.broadcast.image.Bitmaps;
 import dev.zaffre.broadcast.image.ColumnSection;
 import dev.zaffre.broadcast.image.Image;
 import dev.zaffre.broadcast.image.KeyIndex;
 import dev.zaffre.broadcast.image.KeyProbe;
+import dev.zaffre.broadcast.join.SelectionCache.BuildFilter;
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.ColumnMapper;
+import dev.zaffre.execution.ColumnMapper.Identity;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An image with a unique integer key, as functions that a scan can cache: from a key to its image row, and from that row
- * to a column. Their cache keys are the loaded sections themselves, so nothing computed from one load of an image is used
- * with another.
+ * An image with a unique integer key, as functions whose results a scan can store: from a key to its image row, and from
+ * that row to a column. Every result is NULL for a key without a match.
  */
 public final class JoinIndex implements AutoCloseable {
-    /** The image row of a key without a match. */
-    public static final long NO_MATCH = -1;
-
     private final ImageHandle handle;
     private final List<Type> imageTypes;
+    private final List<SectionId> columnIds;
+    private final @Nullable BuildFilter buildFilter;
 
-    /** Takes over {@code handle}. */
-    public JoinIndex(ImageHandle handle, List<Type> imageTypes) {
+    /** Takes over {@code handle} and {@code buildFilter}. */
+    public JoinIndex(
+            ImageHandle handle, List<Type> imageTypes, List<SectionId> columnIds, @Nullable BuildFilter buildFilter) {
         this.handle = handle;
         this.imageTypes = imageTypes;
+        this.columnIds = columnIds;
+        this.buildFilter = buildFilter;
     }
 
     /** Returns an operator that waits for the image and then runs {@code operator}, which may create the mappers. */
@@ -40,96 +53,209 @@ public final class JoinIndex implements AutoCloseable {
         return new ImageOperator(handle, _ -> operator.get());
     }
 
+    /** Returns a mapper from keys to INTEGER image rows. */
     public ColumnMapper createRowMapper(OperatorContext context) {
         return new RowMapper(getImage().index(), context);
     }
 
-    /** Returns a mapper from image rows. Without a match, the value is NULL if {@code outer} and arbitrary otherwise. */
-    public ColumnMapper createValueMapper(int columnIndex, boolean outer, OperatorContext context) {
-        return new ValueMapper(getImage().getColumn(columnIndex), imageTypes.get(columnIndex), outer, context);
+    /** Returns a mapper from image rows to FALSE, whose stored form takes one bit for each row. */
+    public ColumnMapper createMatchMapper(OperatorContext context) {
+        ScratchVector scratch = new ScratchVector(Type.BOOLEAN, context.getMemory());
+        return new ColumnMapper() {
+            @Override
+            public Identity getIdentity() {
+                return new Identity(0, 0);
+            }
+
+            @Override
+            public Vector map(Vector imageRows, int rowCount) {
+                return new Vector(Type.BOOLEAN, prepareZeros(scratch, rowCount), imageRows.nulls(), null);
+            }
+        };
+    }
+
+    /** Returns a mapper from image rows to the values of a column. */
+    public ColumnMapper createValueMapper(int columnIndex, OperatorContext context) {
+        return new ValueMapper(
+                getImage().getColumn(columnIndex),
+                columnIds.get(columnIndex),
+                new ScratchVector(imageTypes.get(columnIndex), context.getMemory()));
+    }
+
+    /** Returns a mapper from image rows, none of which is NULL, to whether they pass the build filter. */
+    public ColumnMapper createFilterMapper(OperatorContext context) {
+        return new FilterMapper(getImage(), requireNonNull(buildFilter), context.getMemory());
     }
 
     @Override
     public void close() {
-        handle.close();
+        if (buildFilter != null) {
+            buildFilter.close(handle::close);
+        } else {
+            handle.close();
+        }
     }
 
     private Image getImage() {
         return handle.getImage().resultNow();
     }
 
+    private static Buffer prepareZeros(ScratchVector scratch, int rowCount) {
+        Buffer values = scratch.prepareValues(rowCount).slice(0, 8L * rowCount);
+        values.fill((byte) 0);
+        return values;
+    }
+
+    /** Even a NULL image row is a readable row, because a chunk gives it the number of another row, or 0. */
+    private static int[] copyRows(Vector imageRows, int rowCount, int[] spareRows) {
+        int[] rows = ScratchArrays.ensureLength(spareRows, rowCount);
+        Buffer values = imageRows.values();
+        for (int row = 0; row < rowCount; row++) {
+            rows[row] = (int) values.getLong(row);
+        }
+        return rows;
+    }
+
     private static final class RowMapper implements ColumnMapper {
         private final KeyIndex index;
         private final int batchSize;
         private final ScratchVector scratch;
+        private final ScratchVector keyScratch;
         private @Nullable KeyProbe probe;
+        private int[] unmatchedRows = {};
 
         RowMapper(KeyIndex index, OperatorContext context) {
             this.index = index;
             batchSize = context.getBatchSize();
             scratch = new ScratchVector(Type.INTEGER, context.getMemory());
+            keyScratch = new ScratchVector(Type.BIGINT, context.getMemory());
         }
 
         @Override
-        public Object getCacheKey() {
-            return index;
+        public Identity getIdentity() {
+            return new Identity(
+                    index.getNumbering().getLineageId(), index.getNumbering().getId());
+        }
+
+        @Override
+        public boolean canUpdate(long earlierVersion) {
+            return index.getNumbering().continues(earlierVersion);
         }
 
         @Override
         public Vector map(Vector keys, int rowCount) {
-            probe = probe != null ? probe : new KeyProbe(List.of(0), batchSize);
-            int matchCount = probe.findMatches(new Batch(rowCount, List.of(keys)), index, null);
+            Buffer imageRows = prepareZeros(scratch, rowCount);
+            Buffer nulls = scratch.prepareNulls(rowCount).slice(0, rowCount);
+            nulls.fill((byte) 1);
+            return addMatches(keys, rowCount, row -> row, imageRows, nulls);
+        }
+
+        /** Probes only the keys that had no match, or whose image row has been deleted since. */
+        @Override
+        public Vector update(Vector keys, Vector earlierRows, int rowCount) {
             Buffer imageRows = scratch.prepareValues(rowCount);
-            imageRows.slice(0, 8L * rowCount).fill((byte) NO_MATCH);
-            int[] probeRows = probe.getProbeRows();
+            earlierRows.values().copyTo(0, imageRows, 0, 8L * rowCount);
+            Buffer nulls = scratch.prepareNulls(rowCount);
+            Buffer liveBitmap = index.getNumbering().getLiveBitmap();
+            unmatchedRows = ScratchArrays.ensureLength(unmatchedRows, rowCount);
+            int unmatchedCount = 0;
+            for (int row = 0; row < rowCount; row++) {
+                boolean isMatched = !earlierRows.isNull(row)
+                        && (liveBitmap == null || Bitmaps.getBit(liveBitmap, (int) imageRows.getLong(row)) != 0);
+                nulls.setByte(row, (byte) (isMatched ? 0 : 1));
+                unmatchedRows[unmatchedCount] = row;
+                unmatchedCount += isMatched ? 0 : 1;
+            }
+            Vector unmatchedKeys = keyScratch.gather(keys, unmatchedRows, unmatchedCount);
+            return addMatches(unmatchedKeys, unmatchedCount, keyIndex -> unmatchedRows[keyIndex], imageRows, nulls);
+        }
+
+        private Vector addMatches(Vector keys, int keyCount, IntUnaryOperator getRow, Buffer imageRows, Buffer nulls) {
+            probe = probe != null ? probe : new KeyProbe(List.of(0), batchSize);
+            int matchCount = keyCount == 0 ? 0 : probe.findMatches(new Batch(keyCount, List.of(keys)), index, null);
+            int[] keyIndexes = probe.getProbeRows();
             int[] matchedRows = probe.getFirstRows();
             for (int match = 0; match < matchCount; match++) {
-                imageRows.setLong(probeRows[match], matchedRows[match]);
+                int row = getRow.applyAsInt(keyIndexes[match]);
+                imageRows.setLong(row, matchedRows[match]);
+                nulls.setByte(row, (byte) 0);
             }
-            return new Vector(Type.INTEGER, imageRows, null, null);
+            return new Vector(Type.INTEGER, imageRows, nulls, null);
         }
     }
 
     private static final class ValueMapper implements ColumnMapper {
         private final ColumnSection section;
-        private final boolean outer;
+        private final SectionId id;
         private final ScratchVector scratch;
         private int[] rows = {};
 
-        ValueMapper(ColumnSection section, Type type, boolean outer, OperatorContext context) {
+        ValueMapper(ColumnSection section, SectionId id, ScratchVector scratch) {
             this.section = section;
-            this.outer = outer;
-            scratch = new ScratchVector(type, context.getMemory());
+            this.id = id;
+            this.scratch = scratch;
         }
 
         @Override
-        public @Nullable Object getCacheKey() {
-            boolean isFlatString = scratch.getType().getLayout() == Layout.STRING && !section.hasDictionary();
-            return isFlatString ? null : List.of(section, outer);
+        public @Nullable Identity getIdentity() {
+            boolean isFlatString = scratch.getType().getLayout() == Layout.STRING && getDictionary() == null;
+            return isFlatString
+                    ? null
+                    : new Identity(Hashing.hashText(id.name() + scratch.getType()), id.contentHash());
+        }
+
+        @Override
+        public @Nullable Dictionary getDictionary() {
+            return section.getDictionary();
         }
 
         @Override
         public Vector map(Vector imageRows, int rowCount) {
-            if (rows.length < rowCount) {
-                rows = new int[rowCount];
-            }
-            copyRows(imageRows.values(), rowCount, rows);
+            rows = copyRows(imageRows, rowCount, rows);
             Vector values = section.gather(rows, rowCount, scratch);
-            if (!outer) {
-                return values;
+            Buffer nulls = values.nulls();
+            Buffer unmatched = imageRows.nulls();
+            for (int row = 0; nulls != null && unmatched != null && row < rowCount; row++) {
+                nulls.setByte(row, (byte) (nulls.getByte(row) | unmatched.getByte(row)));
             }
-            Buffer nulls = scratch.prepareNulls(rowCount);
-            for (int row = 0; row < rowCount; row++) {
-                nulls.setByte(row, (byte) (values.isNull(row) || imageRows.getLong(row) == NO_MATCH ? 1 : 0));
-            }
-            return new Vector(values.type(), values.values(), nulls, values.dictionary());
+            return new Vector(values.type(), values.values(), nulls != null ? nulls : unmatched, values.dictionary());
+        }
+    }
+
+    private static final class FilterMapper implements ColumnMapper {
+        private final Image image;
+        private final BuildFilter buildFilter;
+        private final PairFilter filter;
+        private final ScratchVector scratch;
+        private int[] rows = {};
+        private int[] indexes = {};
+
+        FilterMapper(Image image, BuildFilter buildFilter, MemoryContext memory) {
+            this.image = image;
+            this.buildFilter = buildFilter;
+            filter = buildFilter.createPairFilter(image, memory);
+            scratch = new ScratchVector(Type.BOOLEAN, memory);
         }
 
-        /** Row 0, which is always readable, is the placeholder for a missing match. */
-        private static void copyRows(Buffer imageRows, int rowCount, int[] rows) {
-            for (int row = 0; row < rowCount; row++) {
-                rows[row] = Math.max(0, (int) imageRows.getLong(row));
+        @Override
+        public Vector map(Vector imageRows, int rowCount) {
+            rows = copyRows(imageRows, rowCount, rows);
+            Buffer flags = prepareZeros(scratch, rowCount);
+            Buffer rowBitmap = buildFilter.getSelection().rowBitmap();
+            if (rowBitmap != null) {
+                for (int index = 0; index < rowCount; index++) {
+                    flags.setLong(index, Bitmaps.getBit(rowBitmap, rows[index]));
+                }
+            } else {
+                buildFilter.addEvaluations(rowCount, image);
+                indexes = ScratchArrays.ensureLength(indexes, rowCount);
+                Arrays.setAll(indexes, index -> index);
+                int count = filter.retainPairs(new Batch(rowCount, List.of()), indexes, rows, rowCount);
+                for (int index = 0; index < count; index++) {
+                    flags.setLong(indexes[index], 1);
+                }
             }
+            return new Vector(Type.BOOLEAN, flags, null, null);
         }
     }
 }

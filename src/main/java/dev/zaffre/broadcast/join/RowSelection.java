@@ -13,11 +13,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of a build filter over a whole image, in the form that suits the image. At most one component is present.
+ * The result of a build filter over a whole image, in the form that suits the image.
  *
  * @param groups for an index with duplicates: its groups without the rejected rows
- * @param keyFilter for a small part of a large image: rejects most probes before the index; the others need the filter
- * @param rowBitmap otherwise: the rows that pass
+ * @param keyFilter for a small part of a large image: rejects most probes before the index
+ * @param rowBitmap for an index without duplicates: the rows that pass
  */
 record RowSelection(
         @Nullable RowGroups groups,
@@ -44,16 +44,15 @@ record RowSelection(
                     rowBitmap);
         }
         RowGroups allGroups = image.index().getGroups();
-        RowSelection selection;
         if (allGroups != null) {
-            selection = new RowSelection(allGroups.select(rowBitmap, selectedCount, memory), null, null);
-        } else if (rowCount >= MIN_KEY_FILTER_ROW_COUNT && selectedCount <= rowCount / MIN_KEY_FILTER_REDUCTION) {
-            selection = new RowSelection(null, new KeyFilter(image.index(), rowBitmap, selectedCount, memory), null);
-        } else {
-            return new RowSelection(null, null, rowBitmap);
+            RowGroups groups = allGroups.select(rowBitmap, selectedCount, memory);
+            memory.free(rowBitmap);
+            return new RowSelection(groups, null, null);
         }
-        memory.free(rowBitmap);
-        return selection;
+        boolean isSelective =
+                rowCount >= MIN_KEY_FILTER_ROW_COUNT && selectedCount <= rowCount / MIN_KEY_FILTER_REDUCTION;
+        return new RowSelection(
+                null, isSelective ? new KeyFilter(image.index(), rowBitmap, selectedCount, memory) : null, rowBitmap);
     }
 
     /** Returns whether the selection replaces the filter. */

@@ -67,6 +67,10 @@ public final class SelectionCache {
             return entry.selection.getNow(RowSelection.NONE);
         }
 
+        PairFilter createPairFilter(Image image, MemoryContext memory) {
+            return new PairFilter(filter, List.of(), imageTypes, image, memory);
+        }
+
         CompletableFuture<?> whenSelected() {
             return entry.selection;
         }

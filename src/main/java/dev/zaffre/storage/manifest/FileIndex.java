@@ -1,5 +1,9 @@
 package dev.zaffre.storage.manifest;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
@@ -7,7 +11,7 @@ import dev.zaffre.storage.manifest.Manifest.SampledSplit;
 import dev.zaffre.storage.manifest.Manifest.SplitKey;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetLayout;
-import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
+import dev.zaffre.storage.segment.SegmentLayout;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,21 +21,70 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a worker stores beside each copy: all that it needs to verify, prune and scan the file.
  *
- * @param statistics by split, then by column of {@code layout}; absent if the stored format is below 3
+ * @param layout present for a Parquet file: a source, or a copy in stored format 3
+ * @param segment present for a segment file
+ * @param statistics by split, then by column of the file; those of a Parquet file are its writer's, and absent for a source
  */
 public record FileIndex(
-        DataFile file, ParquetLayout layout, @Nullable List<List<ChunkStatistics>> statistics) {
+        DataFile file,
+        @Nullable ParquetLayout layout,
+        @Nullable SegmentLayout segment,
+        @Nullable List<List<ChunkStatistics>> statistics) {
+    /** Returns whether equal values of the two types have equal words in a vector. */
+    public static boolean haveSameRepresentation(Type first, Type second) {
+        return first.getLayout() == second.getLayout()
+                && first.scale() == second.scale()
+                && (first.kind() == Type.Kind.DATE) == (second.kind() == Type.Kind.DATE);
+    }
+
+    public List<Column> listColumns() {
+        return segment != null
+                ? segment.columns()
+                : Lists.transform(requireNonNull(layout).columns(), column -> new Column(column.name(), column.type()));
+    }
+
+    public Type getType(int columnIndex) {
+        return listColumns().get(columnIndex).type();
+    }
+
+    public int getSplitCount() {
+        return segment != null
+                ? segment.splits().size()
+                : requireNonNull(layout).splits().size();
+    }
+
+    public int getRowCount(int splitIndex) {
+        return segment != null
+                ? segment.splits().get(splitIndex).rowCount()
+                : requireNonNull(layout).splits().get(splitIndex).rowCount();
+    }
+
+    /** Returns the file's column that has the values of a table's {@code column} in a split, or -1 for {@link #getConstant}. */
+    public int findStoredColumn(int splitIndex, Column column) {
+        int columnIndex = findColumn(column.name());
+        // A column of NULLs may have any type.
+        boolean isAllNull = columnIndex >= 0
+                && !getType(columnIndex).equals(column.type())
+                && !getStoredStatistics(splitIndex, columnIndex).mayHaveValues();
+        return isAllNull ? -1 : columnIndex;
+    }
+
+    /** Returns the value of a partition column, as {@link JavaValues} describes it; NULL for any other column. */
+    public @Nullable Object getConstant(Column column) {
+        return findColumn(column.name()) >= 0 ? null : Partitions.getValue(file.name(), column);
+    }
+
     /** Returns the file's entry in a table with {@code columns}, assigned to no worker. */
     public Manifest.Entry createEntry(List<Column> columns) {
         Map<String, ChunkStatistics> unions = new LinkedHashMap<>();
         for (Column column : columns) {
-            List<ChunkStatistics> splits = IntStream.range(0, layout.splits().size())
+            List<ChunkStatistics> splits = IntStream.range(0, getSplitCount())
                     .mapToObj(splitIndex -> getStatistics(splitIndex, column))
                     .toList();
             unions.put(column.name(), StatisticsUnion.compute(column.type(), splits));
         }
         List<Integer> rowCounts =
-                layout.splits().stream().map(SplitLayout::rowCount).toList();
+                IntStream.range(0, getSplitCount()).mapToObj(this::getRowCount).toList();
         return new Manifest.Entry(file.id(), file.name(), file.size(), List.of(), rowCounts, unions);
     }
 
@@ -42,18 +95,33 @@ public record FileIndex(
         return new SampledSplit(key, values);
     }
 
-    /** Returns the statistics of a stored column or a partition column in one split. */
+    /** Returns the statistics of a table's {@code column} in one split. */
     public ChunkStatistics getStatistics(int splitIndex, Column column) {
-        int columnIndex = layout.findColumn(column.name());
+        int columnIndex = findStoredColumn(splitIndex, column);
         if (columnIndex >= 0) {
-            return statistics == null
-                    ? ChunkStatistics.UNKNOWN
-                    : statistics.get(splitIndex).get(columnIndex);
+            return getStoredStatistics(splitIndex, columnIndex);
         }
-        Object value = Partitions.getValue(file.name(), column);
+        Object value = getConstant(column);
         return ChunkStatistics.ofConstant(
                 value instanceof String
                         ? Literal.of(Type.VARBINARY, ValueOrder.toBytes(value))
                         : Literal.of(column.type(), value));
+    }
+
+    /** Some Parquet writers count fewer NULLs than there are, so only their bounds are used. */
+    private ChunkStatistics getStoredStatistics(int splitIndex, int columnIndex) {
+        ChunkStatistics stored = statistics == null
+                ? ChunkStatistics.UNKNOWN
+                : statistics.get(splitIndex).get(columnIndex);
+        return segment != null ? stored : new ChunkStatistics(stored.minimum(), stored.maximum(), true, true);
+    }
+
+    /** Prefers the exact spelling to another letter case. */
+    private int findColumn(String name) {
+        List<Column> columns = listColumns();
+        int index = Iterables.indexOf(columns, column -> column.name().equals(name));
+        return index >= 0
+                ? index
+                : Iterables.indexOf(columns, column -> column.name().equalsIgnoreCase(name));
     }
 }

@@ -1,13 +1,8 @@
 package dev.zaffre.storage.manifest;
 
 import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.JavaValues;
-import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.Vector;
-import dev.zaffre.columnar.VectorBuilder;
-import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Literal;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -65,27 +60,7 @@ public final class Partitions {
 
     /** Returns the object that {@link JavaValues} describes. */
     public static @Nullable Object getValue(String fileName, Column column) {
-        Map<String, @Nullable String> values = parseValues(fileName);
-        if (!values.containsKey(column.name())) {
-            throw new IllegalArgumentException("it has no column " + column.name());
-        }
-        return new Literal(column.type(), values.get(column.name())).getValue();
-    }
-
-    /** Returns the column's value {@code rowCount} times; a string as a code of {@code dictionary} if it fits. */
-    public static Vector createVector(
-            String fileName, Column column, int rowCount, @Nullable Dictionary dictionary, MemoryContext memory) {
-        VectorBuilder builder = new VectorBuilder(column.type(), memory);
-        JavaValues.append(builder, getValue(fileName, column));
-        Vector value = builder.build();
-        int code = dictionary == null
-                ? Dictionary.FULL
-                : dictionary.intern(value.getStringAddress(0), value.getStringLength(0));
-        if (code != Dictionary.FULL) {
-            value.values().setLong(0, code);
-            value = new Vector(column.type(), value.values(), value.nulls(), dictionary);
-        }
-        return new ScratchVector(column.type(), memory).gather(value, new int[rowCount], rowCount);
+        return new Literal(column.type(), parseValues(fileName).get(column.name())).getValue();
     }
 
     private static String unescape(String text) {

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.manifest;
 
+import com.google.common.io.MoreFiles;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.PrivateDirectories;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class StorageDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageDirectory.class);
     private static final String RESERVATION_NAME = "reservation";
     private static final String MANIFEST_SUFFIX = ".manifest";
+    private static final String STAGING_PREFIX = "staging-";
     private static final String TEMPORARY_SUFFIX = ".tmp";
     private static final Pattern DATA_OR_INDEX_NAME = Pattern.compile("[0-9a-f]{16}\\.(parquet|index)");
     private static final Pattern VALID_NAME = Pattern.compile("[0-9a-z][0-9a-z.]*");
@@ -163,11 +165,15 @@ public final class StorageDirectory {
         Files.deleteIfExists(resolve(getDataName(fileId)));
     }
 
+    public StagingDirectory createStagingDirectory() throws IOException {
+        return new StagingDirectory(Files.createTempDirectory(Files.createDirectories(root), STAGING_PREFIX));
+    }
+
     /** Deletes what interrupted writes left. No write may be in progress. */
     public void deleteTemporaryFiles() throws IOException {
         for (String name : listNames()) {
-            if (name.endsWith(TEMPORARY_SUFFIX)) {
-                Files.deleteIfExists(root.resolve(name));
+            if (name.endsWith(TEMPORARY_SUFFIX) || name.startsWith(STAGING_PREFIX)) {
+                MoreFiles.deleteRecursively(root.resolve(name));
             }
         }
     }

@@ -4,8 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
-import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
 import dev.zaffre.storage.parquet.SchemaConverter.Field;
 import java.io.ByteArrayInputStream;
@@ -16,9 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -27,10 +23,9 @@ import org.apache.parquet.format.RowGroup;
  * What the footer and the page headers of one file say.
  *
  * @param columnNames every top-level column, in file order; {@code layout} lacks those of an unsupported type
- * @param statistics by split, then by column of {@code layout}
  */
 @SuppressWarnings("NullAway") // Every Thrift getter is nullable; a missing field is reported as a corrupt file.
-public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<List<ChunkStatistics>> statistics) {
+public record ParquetFile(List<String> columnNames, ParquetLayout layout) {
     /** "PAR1". */
     private static final int MAGIC = 0x31524150;
 
@@ -46,7 +41,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<L
     }
 
     /** Parses {@code file} and verifies its page CRCs. Malformed input may also cause an unchecked exception. */
-    public static ParquetFile parse(MemorySegment file, MemoryContext memory) throws IOException {
+    public static ParquetFile parse(MemorySegment file) throws IOException {
         FileMetaData footer = readFooter(file);
         List<Field> allFields = SchemaConverter.convertSchema(footer.getSchema());
         List<String> columnNames = allFields.stream().map(Field::name).toList();
@@ -65,14 +60,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<L
             }
             splits.addAll(divideRowGroup(rowGroup, pages));
         }
-        ParquetLayout layout = new ParquetLayout(columns, splits);
-        return new ParquetFile(columnNames, layout, convertStatistics(footer, layout, memory));
-    }
-
-    /** Returns the {@link #statistics} of a file with {@code layout}, from the bytes after {@link #findFooterOffset}. */
-    public static List<List<ChunkStatistics>> readStatistics(
-            MemorySegment file, ParquetLayout layout, MemoryContext memory) throws IOException {
-        return convertStatistics(readFooter(file), layout, memory);
+        return new ParquetFile(columnNames, new ParquetLayout(columns, splits));
     }
 
     public static long findFooterOffset(MemorySegment file) throws IOException {
@@ -91,27 +79,6 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, List<L
         long offset = findFooterOffset(file);
         byte[] footer = file.asSlice(offset, file.byteSize() - 8 - offset).toArray(JAVA_BYTE);
         return ThriftReader.readStruct(new FileMetaData(), new ByteArrayInputStream(footer), footer.length);
-    }
-
-    private static List<List<ChunkStatistics>> convertStatistics(
-            FileMetaData footer, ParquetLayout layout, MemoryContext memory) throws IOException {
-        Map<String, Field> fieldsByName =
-                Maps.uniqueIndex(SchemaConverter.convertSchema(footer.getSchema()), Field::name);
-        StatisticsConverter converter = new StatisticsConverter(footer, memory);
-        List<List<ChunkStatistics>> statistics = new ArrayList<>();
-        Iterator<SplitLayout> splits = layout.splits().iterator();
-        for (RowGroup rowGroup : listRowGroups(footer)) {
-            long rowCount = rowGroup.getNum_rows();
-            List<ChunkStatistics> rowGroupStatistics = layout.columns().stream()
-                    .map(column -> fieldsByName.get(column.name()))
-                    .map(field ->
-                            converter.convert(field, getChunk(rowGroup, field).getStatistics(), rowCount))
-                    .toList();
-            for (long row = 0; row < rowCount; row += splits.next().rowCount()) {
-                statistics.add(rowGroupStatistics);
-            }
-        }
-        return statistics;
     }
 
     private static List<RowGroup> listRowGroups(FileMetaData footer) {

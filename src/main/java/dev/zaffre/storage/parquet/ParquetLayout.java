@@ -10,14 +10,4 @@ import java.util.List;
 public record ParquetLayout(List<ParquetColumn> columns, List<SplitLayout> splits) {
     /** One split, with a chunk for each column of the layout. */
     public record SplitLayout(int rowCount, List<ChunkLocation> chunks) {}
-
-    /** Returns the index of a column, or -1. */
-    public int findColumn(String name) {
-        for (int index = 0; index < columns.size(); index++) {
-            if (columns.get(index).name().equals(name)) {
-                return index;
-            }
-        }
-        return -1;
-    }
 }

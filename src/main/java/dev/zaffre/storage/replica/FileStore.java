@@ -1,5 +1,6 @@
 package dev.zaffre.storage.replica;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
@@ -63,6 +64,10 @@ public final class FileStore {
     public void writeCopy(FileIndex index, StorageDirectory.ContentWriter content) throws IOException {
         directory.writeCopy(index, content);
         addFile(index);
+    }
+
+    public Map<Long, Long> getSizesByFileId() {
+        return Maps.transformValues(heldFiles, file -> file.getFile().size());
     }
 
     Set<Long> listHeldFileIds() {

@@ -3,14 +3,10 @@ package dev.zaffre.storage.replica;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.IoErrors;
-import dev.zaffre.storage.parquet.ChunkDecoder;
-import dev.zaffre.storage.parquet.ChunkLocation;
-import dev.zaffre.storage.parquet.ChunkLocation.ByteRange;
-import dev.zaffre.storage.parquet.ParquetLayout;
+import dev.zaffre.storage.segment.ByteSource;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,7 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
 
-/** A worker's copy of a data file. Every read verifies the block checksums. Thread-safe. */
+/** A worker's copy of a data file. Thread-safe. */
 public final class LocalFile {
     private static final int VERIFICATION_BUFFER_SIZE = 4 * DataFile.BLOCK_SIZE;
 
@@ -41,21 +37,14 @@ public final class LocalFile {
         return index;
     }
 
-    public ParquetLayout getLayout() {
-        return index.layout();
+    public Path getPath() {
+        return path;
     }
 
-    /** Reads a chunk into {@code memory}. A copy that is missing or damaged is withdrawn before this throws. */
-    public ChunkDecoder.Pages readPages(ChunkLocation location, MemoryContext memory) {
-        ByteRange dictionary = location.dictionaryPage();
-        ByteRange data = location.dataPages();
-        try (FileChannel channel = FileChannel.open(path)) {
-            if (dictionary.length() > 0 && dictionary.offset() + dictionary.length() != data.offset()) {
-                return new ChunkDecoder.Pages(readRange(channel, dictionary, memory), readRange(channel, data, memory));
-            }
-            ByteRange both = new ByteRange(data.offset() - dictionary.length(), dictionary.length() + data.length());
-            MemorySegment bytes = readRange(channel, both, memory);
-            return new ChunkDecoder.Pages(bytes.asSlice(0, dictionary.length()), bytes.asSlice(dictionary.length()));
+    /** Runs {@code reader}, which verifies what it reads. A copy that is missing or damaged is withdrawn before this throws. */
+    public <T> T read(ByteSource.Reader<T> reader) {
+        try {
+            return ByteSource.readFile(path, reader);
         } catch (IOException e) {
             if (IoErrors.isTransient(e)) {
                 throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, IoErrors.describeError(e), e);
@@ -77,15 +66,6 @@ public final class LocalFile {
                 readBlocks(channel, offset, buffer.asSlice(0, Math.min(buffer.byteSize(), size - offset)));
             }
         }
-    }
-
-    private MemorySegment readRange(FileChannel channel, ByteRange range, MemoryContext memory) throws IOException {
-        long start = range.offset() / DataFile.BLOCK_SIZE * DataFile.BLOCK_SIZE;
-        long end = Math.ceilDiv(range.offset() + range.length(), DataFile.BLOCK_SIZE) * DataFile.BLOCK_SIZE;
-        MemorySegment blocks =
-                memory.allocate(Math.min(end, getFile().size()) - start).asSegment();
-        readBlocks(channel, start, blocks);
-        return blocks.asSlice(range.offset() - start, range.length());
     }
 
     private void readBlocks(FileChannel channel, long offset, MemorySegment blocks) throws IOException {

@@ -5,13 +5,14 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded off-heap cache of decoded chunks and their dictionaries, with segmented LRU eviction: an entry is protected
+ * A bounded off-heap cache of chunks and their dictionaries, with segmented LRU eviction: an entry is protected
  * from its second use on, so a scan of cold data evicts only other data that was used once. A pinned entry is never
  * evicted. Thread-safe.
  */
@@ -74,6 +75,10 @@ public final class ColumnCache implements AutoCloseable {
             return value;
         }
 
+        MemoryContext getMemory() {
+            return memory;
+        }
+
         private boolean isComplete() {
             return key.isComplete(value);
         }
@@ -97,11 +102,7 @@ public final class ColumnCache implements AutoCloseable {
         @SuppressWarnings("unchecked") // An entry has the type of its key.
         Entry<T> entry = (Entry<T>) entries.get(key);
         if (entry != null && !key.hasFailed(entry.value)) {
-            if (entry.pinCount == 0) {
-                removeUnpinned(entry);
-                pinnedBytes += entry.chargedBytes;
-            }
-            entry.isProtected = true;
+            reuseEntry(entry);
         } else {
             long chargedBytes = estimatedBytes + ENTRY_OVERHEAD;
             if (chargedBytes > limit / MAX_ENTRY_DIVISOR || pinnedBytes + chargedBytes > limit) {
@@ -116,6 +117,22 @@ public final class ColumnCache implements AutoCloseable {
         }
         entry.pinCount++;
         return entry;
+    }
+
+    /** Pins the entry of {@code key} if its value is complete. */
+    synchronized <T> @Nullable Entry<T> acquireComplete(Key<T> key) {
+        @SuppressWarnings("unchecked") // An entry has the type of its key.
+        Entry<T> entry = (Entry<T>) entries.get(key);
+        if (entry == null || !entry.isComplete()) {
+            return null;
+        }
+        reuseEntry(entry);
+        entry.pinCount++;
+        return entry;
+    }
+
+    synchronized void releaseAll(List<Entry<?>> pinnedEntries) {
+        pinnedEntries.forEach(this::release);
     }
 
     /** Unpins {@code entry}. Its last user replaces the estimate by the actual size, or discards an incomplete value. */
@@ -143,6 +160,15 @@ public final class ColumnCache implements AutoCloseable {
     @Override
     public synchronized void close() {
         evictUntilFree(limit);
+    }
+
+    @GuardedBy("this")
+    private void reuseEntry(Entry<?> entry) {
+        if (entry.pinCount == 0) {
+            removeUnpinned(entry);
+            pinnedBytes += entry.chargedBytes;
+        }
+        entry.isProtected = true;
     }
 
     @GuardedBy("this")

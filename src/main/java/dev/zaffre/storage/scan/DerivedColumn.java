@@ -5,8 +5,8 @@ import dev.zaffre.execution.OperatorContext;
 import java.util.function.Function;
 
 /**
- * A column of a scan that is computed and then cached as a stored one is. A scan's derived columns follow its stored ones.
+ * A column of a scan that is computed from another, and may then be stored and cached. A scan's derived columns follow its stored ones.
  *
- * @param inputIndex an earlier column of the scan that is stored or has a cache key
+ * @param inputIndex an earlier column of the scan that belongs to the table or whose mapper has an identity
  */
 public record DerivedColumn(int inputIndex, Function<OperatorContext, ColumnMapper> mapperFactory) {}

@@ -1,85 +1,224 @@
 package dev.zaffre.storage.scan;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.execution.ColumnMapper;
-import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.storage.parquet.DecodedChunk;
+import dev.zaffre.storage.scan.ScanColumn.Derivation;
+import dev.zaffre.storage.segment.ByteSource;
+import dev.zaffre.storage.segment.Chunk;
+import dev.zaffre.storage.segment.ChunkEncoder;
+import dev.zaffre.storage.segment.ChunkValues;
+import dev.zaffre.storage.segment.Rows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One derived chunk being computed. Any task that needs it takes the next step, with its own input. Thread-safe. */
-final class DerivedLoad {
-    private final int rowCount;
-    private final MemoryContext memory;
+/**
+ * Loads a derived column from the cache or the {@link DerivedStore}. Without either, the selected rows are mapped as they are
+ * read, until scans have mapped a good part of the split; it is then computed as a whole, and stored.
+ */
+final class DerivedLoad extends ColumnLoad {
+    /** The fraction of a split's rows that recent scans must have needed. Each mapped row may cost a probe for each use. */
+    private static final double MIN_DEMAND = 0.25;
 
-    @GuardedBy("this")
-    private Buffer values = Buffer.EMPTY;
-
-    @GuardedBy("this")
-    private @Nullable Buffer nulls;
-
-    @GuardedBy("this")
-    private int nextRow;
-
-    @GuardedBy("this")
-    private long minimum = Long.MAX_VALUE;
-
-    @GuardedBy("this")
-    private long maximum = Long.MIN_VALUE;
-
-    private volatile @Nullable ColumnChunk chunk;
-
-    DerivedLoad(int rowCount, MemoryContext memory) {
-        this.rowCount = rowCount;
-        this.memory = memory;
+    private enum State {
+        /** Followed by LOCATING, or by MAPPING if the column has no identity. */
+        IDLE,
+        /** Reads the store's entry. Followed by READING, MAPPING or COMPUTING. */
+        LOCATING,
+        /** Reads the stored chunk. Followed by IDLE, or by COMPUTING if it is damaged. */
+        READING,
+        /** Rows are mapped on request. Followed by COMPUTING if all rows are needed. */
+        MAPPING,
+        /** Maps a batch in each step. Followed by IDLE. */
+        COMPUTING
     }
 
-    /** Returns the chunk, once it is complete. */
+    private final Derivation derivation;
+    private final ColumnMapper mapper;
+
+    private State state = State.IDLE;
+    private CompletableFuture<Optional<DerivedStore.Entry>> entryRead = completeEmpty();
+
+    /** The chunk while READING, or an earlier version of it while COMPUTING. */
+    private CompletableFuture<Optional<Chunk>> chunkRead = completeEmpty();
+
+    private @Nullable Computation computation;
+
+    private record Computation(MemoryContext memory, VectorBuilder results, ScratchVector earlierScratch) {}
+
+    DerivedLoad(SplitLoad load, ScanColumn column) {
+        super(load, column);
+        derivation = requireNonNull(column.derivation());
+        mapper = derivation.mapper();
+    }
+
+    @Override
+    boolean advanceLoad(boolean whole) {
+        if (!entryRead.isDone() || !chunkRead.isDone()) {
+            return false;
+        }
+        return switch (state) {
+            case IDLE -> startLoad(whole);
+            case LOCATING -> enterState(chooseSource(whole), whole);
+            case READING -> finishRead();
+            case MAPPING ->
+                whole ? enterState(startComputation(), true) : getInput().prepareRows(false);
+            case COMPUTING -> getInput().prepareRows(true) && computeBatch();
+        };
+    }
+
+    @Override
+    Vector readSelectedRows(Rows rows) {
+        return getChunk() != null
+                ? super.readSelectedRows(rows)
+                : mapper.map(getInput().readSelectedRows(rows), rows.count());
+    }
+
+    @Override
     @Nullable
-    ColumnChunk getChunk() {
-        return chunk;
+    Dictionary getDictionary(Chunk chunk) {
+        return mapper.getDictionary();
     }
 
-    /** Maps the next {@code batchSize} rows of {@code input}. */
-    synchronized void advance(ColumnReader input, ScratchVector inputScratch, ColumnMapper mapper, int batchSize) {
-        if (chunk != null) {
-            return;
+    private ColumnLoad getInput() {
+        return load.getColumn(derivation.inputIndex());
+    }
+
+    private boolean enterState(State nextState, boolean whole) {
+        state = nextState;
+        return advanceLoad(whole);
+    }
+
+    private boolean startLoad(boolean whole) {
+        if (column.identity() == null) {
+            return enterState(State.MAPPING, false);
         }
-        int count = Math.min(batchSize, rowCount - nextRow);
-        Vector piece = mapper.map(input.readRange(nextRow, count, inputScratch), count);
-        appendPiece(piece, count);
-        if (nextRow == rowCount) {
-            Vector vector = new Vector(piece.type(), values, nulls, piece.dictionary());
-            chunk = new ColumnChunk(new DecodedChunk(vector, minimum, maximum), rowCount, memory);
+        if (takeCachedChunk()) {
+            return true;
+        }
+        DerivedStore.Slot slot = getSlot();
+        entryRead = readStore(slot.path(), slot::readEntry);
+        return enterState(State.LOCATING, whole);
+    }
+
+    private State chooseSource(boolean whole) {
+        DerivedStore.Entry entry = findEntry(version -> version == getMapperVersion());
+        if (entry != null) {
+            startChunkRead(createReader(entry.extent(), whole));
+            return State.READING;
+        }
+        double cost = Math.min(
+                1, load.getMask().countRows() / (MIN_DEMAND * load.getSplit().getRowCount()));
+        return whole || load.getResources().derivationDemand.addCost(getKey(), cost)
+                ? startComputation()
+                : State.MAPPING;
+    }
+
+    private boolean finishRead() {
+        Optional<Chunk> chunk = chunkRead.resultNow();
+        chunk.ifPresent(this::acceptChunk);
+        chunkRead = completeEmpty();
+        state = chunk.isPresent() ? State.IDLE : State.COMPUTING;
+        return chunk.isPresent();
+    }
+
+    private State startComputation() {
+        DerivedStore.Entry earlier = findEntry(mapper::canUpdate);
+        if (earlier != null) {
+            MemoryContext memory = load.getMemory();
+            startChunkRead(source -> earlier.extent().readChunk(source, null, memory));
+        }
+        return State.COMPUTING;
+    }
+
+    /** Returns whether the chunk is complete. */
+    private boolean computeBatch() {
+        if (computation == null) {
+            MemoryContext memory = load.getMemory().createChild();
+            Type type = mapper.getDictionary() != null
+                    ? Type.BIGINT
+                    : column.column().type();
+            computation = new Computation(memory, new VectorBuilder(type, memory), new ScratchVector(type, memory));
+        }
+        VectorBuilder results = computation.results();
+        int rowCount = load.getSplit().getRowCount();
+        Rows rows =
+                Rows.ofRange(results.getRowCount(), Math.min(load.getBatchSize(), rowCount - results.getRowCount()));
+        Vector input = getInput().readRows(rows);
+        Chunk earlier = chunkRead.resultNow().orElse(null);
+        Vector batch = earlier == null
+                ? mapper.map(input, rows.count())
+                : mapper.update(
+                        input,
+                        new ChunkValues(earlier, null, true).read(rows, computation.earlierScratch()),
+                        rows.count());
+        results.appendRange(new Vector(results.getType(), batch.values(), batch.nulls(), null), 0, rows.count());
+        if (results.getRowCount() < rowCount) {
+            return false;
+        }
+        publishChunk(ChunkEncoder.encode(results.build(), rowCount, computation.memory()));
+        computation.memory().close();
+        state = State.IDLE;
+        return true;
+    }
+
+    private void publishChunk(Chunk chunk) {
+        ScanResources resources = load.getResources();
+        resources.metrics.derivedChunks().increment();
+        resources.derivedStore.storeChunk(getSlot(), derivation.inputVersion(), getMapperVersion(), chunk);
+        acceptChunk(chunk.copyTo(reserveMemory(true, chunk.getBytes().size())));
+    }
+
+    private DerivedStore.@Nullable Entry findEntry(LongPredicate acceptsMapperVersion) {
+        return entryRead
+                .resultNow()
+                .filter(entry -> entry.inputVersion() == derivation.inputVersion()
+                        && acceptsMapperVersion.test(entry.mapperVersion()))
+                .orElse(null);
+    }
+
+    private long getMapperVersion() {
+        return requireNonNull(mapper.getIdentity()).version();
+    }
+
+    private DerivedStore.Slot getSlot() {
+        return load.getResources()
+                .derivedStore
+                .getSlot(requireNonNull(column.identity()).family(), load.getSplit());
+    }
+
+    private void startChunkRead(ByteSource.Reader<Chunk> reader) {
+        chunkRead = readStore(getSlot().path(), source -> Optional.of(reader.readFrom(source)));
+    }
+
+    /** Whatever cannot be read is absent. */
+    private <T> CompletableFuture<Optional<T>> readStore(Path path, ByteSource.Reader<Optional<T>> reader) {
+        try {
+            return CompletableFuture.completedFuture(PageCache.readFile(path, reader));
+        } catch (PageCache.MissException _) {
+            return load.runIo(() -> {
+                try {
+                    return ByteSource.readFile(path, reader);
+                } catch (IOException _) {
+                    return Optional.empty();
+                }
+            });
+        } catch (IOException _) {
+            return completeEmpty();
         }
     }
 
-    @GuardedBy("this")
-    private void appendPiece(Vector piece, int count) {
-        long rowSize = 8L * piece.getWordCount();
-        values = memory.grow(values, rowSize * rowCount);
-        piece.values().copyTo(0, values, rowSize * nextRow, rowSize * count);
-        Buffer pieceNulls = piece.nulls();
-        if (pieceNulls != null) {
-            nulls = nulls == null ? memory.allocateZeroed(rowCount) : nulls;
-            pieceNulls.copyTo(0, nulls, nextRow, count);
-        }
-        extendBounds(piece.values(), count);
-        nextRow += count;
-    }
-
-    /** The bounds include the values at NULL rows, so they may be wider than needed. */
-    @GuardedBy("this")
-    private void extendBounds(Buffer words, int count) {
-        long low = minimum;
-        long high = maximum;
-        for (int row = 0; row < count; row++) {
-            low = Math.min(low, words.getLong(row));
-            high = Math.max(high, words.getLong(row));
-        }
-        minimum = low;
-        maximum = high;
+    private static <T> CompletableFuture<Optional<T>> completeEmpty() {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 }

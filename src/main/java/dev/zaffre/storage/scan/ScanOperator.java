@@ -3,40 +3,62 @@ package dev.zaffre.storage.scan;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.SourceOperator;
+import dev.zaffre.storage.segment.RowMask;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Takes splits from its factory and emits one at a time. While it decodes one, it reads the next from disk. */
+/** Takes splits from its factory and emits one at a time. While the first waits for the disk, it prepares the next ones. */
 final class ScanOperator implements SourceOperator {
+    /** A query that is still interactive has more reads in flight, and so gets a larger share of a busy disk. */
+    private static final int MAX_INTERACTIVE_LOAD_COUNT = 8;
+
+    private static final int MAX_BATCH_LOAD_COUNT = 2;
+    private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
+
     private final ScanFactory factory;
     private final OperatorContext context;
+    private final List<ScanColumn> columns;
     private final SplitReader reader;
-    private final ChunkDeriver deriver;
-    /** The current split, and at most one that is read ahead. */
-    private final Deque<SplitLoad> loads = new ArrayDeque<>(2);
+    private final Deque<SplitLoad> loads = new ArrayDeque<>();
+    private final Deque<RowMask> spareMasks = new ArrayDeque<>();
 
-    private boolean isSplitOpen;
+    private boolean isEmitting;
     private boolean isFinished;
+    private @Nullable CompletableFuture<?> blocker;
 
-    ScanOperator(ScanFactory factory, OperatorContext context, SplitReader reader, ChunkDeriver deriver) {
-        this.deriver = deriver;
+    ScanOperator(ScanFactory factory, OperatorContext context, List<ScanColumn> columns, SplitReader reader) {
         this.factory = factory;
         this.context = context;
+        this.columns = columns;
         this.reader = reader;
     }
 
     @Override
     public @Nullable Batch getOutput() {
-        if (isSplitOpen && reader.isExhausted()) {
+        blocker = null;
+        if (loads.isEmpty() && !startLoad()) {
+            isFinished = true;
+            return null;
+        }
+        SplitLoad load = loads.getFirst();
+        if (load.getBlocker() != null) {
+            blocker = readAhead();
+            return null;
+        }
+        isEmitting = isEmitting || reader.prepareSplit(load);
+        Batch batch = isEmitting ? reader.readBatch(load) : null;
+        if (isEmitting && batch == null) {
             // Not earlier, because the last batch may point into the chunks.
-            loads.removeFirst().close();
-            isSplitOpen = false;
+            loads.removeFirst().releaseColumns();
+            spareMasks.push(load.getMask());
+            isEmitting = false;
             factory.completeSplit();
         }
-        return isSplitOpen || openSplit() ? reader.readBatch() : null;
+        return batch;
     }
 
     @Override
@@ -46,55 +68,49 @@ final class ScanOperator implements SourceOperator {
 
     @Override
     public @Nullable CompletableFuture<?> getBlocker() {
-        return isSplitOpen || loads.isEmpty() ? null : loads.getFirst().getBlocker();
+        return blocker;
+    }
+
+    @Override
+    public void releaseBuffers() {
+        loads.stream().filter(load -> load.getBlocker() == null).forEach(SplitLoad::releaseColumns);
+        columns.forEach(column -> column.scratch().release());
+        isEmitting = false;
     }
 
     @Override
     public void close() {
-        loads.forEach(SplitLoad::close);
+        loads.forEach(SplitLoad::releaseColumns);
     }
 
-    /** Does one step toward opening the next split, and returns whether it is open. */
-    private boolean openSplit() {
-        if (loads.isEmpty() && !startLoad()) {
-            isFinished = true;
-            return false;
-        }
-        SplitLoad load = loads.getFirst();
-        if (!load.advance()) {
-            if (loads.size() == 1 && factory.canReadAhead()) {
-                startLoad();
+    /** Takes one step for a later split, or returns the future to wait for if there is none to take. */
+    private @Nullable CompletableFuture<?> readAhead() {
+        List<CompletableFuture<?>> reads = new ArrayList<>();
+        for (SplitLoad load : loads) {
+            CompletableFuture<?> read = load.getBlocker();
+            if (read != null) {
+                reads.add(read);
+            } else if (reads.isEmpty() || !reader.prepareSplit(load)) {
+                return null;
             }
-            return false;
         }
-        List<ColumnReader> columns = deriver.advance(load);
-        if (columns == null) {
-            return false;
-        }
-        ScanSplit split = load.getSplit();
-        reader.openSplit(split.id(), split.getLayout().rowCount(), columns);
-        isSplitOpen = true;
-        return true;
+        boolean isInteractive = context.getFragment().cpuAccount().isInteractive();
+        boolean hasStarted = loads.size() < (isInteractive ? MAX_INTERACTIVE_LOAD_COUNT : MAX_BATCH_LOAD_COUNT)
+                && context.getMemory().getUsedBytes() < MAX_READ_AHEAD_BYTES
+                && context.getMemory().canGrow(MAX_READ_AHEAD_BYTES)
+                && factory.canReadAhead()
+                && startLoad();
+        return hasStarted ? null : CompletableFuture.anyOf(reads.toArray(CompletableFuture[]::new));
     }
 
     /** Returns false if no split is left. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Each load reports its own completion and failure.
     private boolean startLoad() {
         ScanSplit split = factory.takeSplit();
-        if (split == null) {
-            return false;
+        if (split != null) {
+            factory.getResources().metrics.scannedRows().add(split.getRowCount());
+            RowMask mask = spareMasks.isEmpty() ? new RowMask() : spareMasks.pop();
+            loads.addLast(new SplitLoad(split, mask, columns, factory, context));
         }
-        SplitLoad load = new SplitLoad(split);
-        loads.addLast(load);
-        factory.acquireChunks(load, context.getMemory());
-        List<ChunkLoad> reads = load.claimReads();
-        factory.countMisses(reads.size());
-        if (!reads.isEmpty()) {
-            context.runIo(() -> {
-                reads.forEach(ChunkLoad::readPages);
-                return true;
-            });
-        }
-        return true;
+        return split != null;
     }
 }

@@ -1,83 +1,139 @@
 package dev.zaffre.storage.scan;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.storage.scan.ColumnCache.Entry;
+import dev.zaffre.storage.segment.RowMask;
+import dev.zaffre.storage.segment.Rows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The chunks that one task needs of one split, which stay in memory until it is closed. */
-final class SplitLoad implements AutoCloseable {
+/** One split in one task: the rows that have passed the conditions so far, and the columns that have been loaded for them. */
+final class SplitLoad {
     private final ScanSplit split;
-    private final List<ChunkLoad> loads = new ArrayList<>();
-    private final List<Runnable> releaseActions = new ArrayList<>();
+    private final RowMask mask;
+    private final List<ScanColumn> columns;
+    private final ScanFactory factory;
+    private final OperatorContext context;
+    private final @Nullable ColumnLoad[] columnLoads;
+    private final List<Entry<?>> pinnedEntries = new ArrayList<>();
+    private final List<CompletableFuture<?>> pendingReads = new ArrayList<>();
 
-    SplitLoad(ScanSplit split) {
+    private @Nullable MemoryContext memory;
+
+    /** The conditions before this index have been applied. */
+    private int conditionIndex;
+
+    /** The earlier rows have been tested by the current condition or, after the last, emitted. */
+    private int nextRow;
+
+    SplitLoad(ScanSplit split, RowMask mask, List<ScanColumn> columns, ScanFactory factory, OperatorContext context) {
         this.split = split;
+        this.mask = mask;
+        this.columns = columns;
+        this.factory = factory;
+        this.context = context;
+        columnLoads = new ColumnLoad[columns.size()];
+        mask.reset(split.getRowCount());
     }
 
     ScanSplit getSplit() {
         return split;
     }
 
-    void addChunk(ChunkLoad load, Runnable releaseAction) {
-        loads.add(load);
-        addReleaseAction(releaseAction);
+    RowMask getMask() {
+        return mask;
     }
 
-    void addReleaseAction(Runnable releaseAction) {
-        releaseActions.add(releaseAction);
+    ScanResources getResources() {
+        return factory.getResources();
     }
 
-    /** Returns the chunks that the caller must read, because no other task has begun to. */
-    List<ChunkLoad> claimReads() {
-        List<ChunkLoad> claimed = new ArrayList<>();
-        for (ChunkLoad load : loads) {
-            if (load.claimRead()) {
-                claimed.add(load);
-            }
+    int getBatchSize() {
+        return context.getBatchSize();
+    }
+
+    /** Returns the dictionary that the scan's splits share for {@code column}. */
+    Dictionary getDictionary(Column column) {
+        return factory.getDictionary(column);
+    }
+
+    /** Returns memory of the task that is freed with this load. */
+    MemoryContext getMemory() {
+        memory = memory != null ? memory : context.getMemory().createChild();
+        return memory;
+    }
+
+    ColumnLoad getColumn(int columnIndex) {
+        ColumnLoad columnLoad = columnLoads[columnIndex];
+        if (columnLoad == null) {
+            ScanColumn column = columns.get(columnIndex);
+            columnLoad = column.derivation() == null ? new StoredLoad(this, column) : new DerivedLoad(this, column);
+            columnLoads[columnIndex] = columnLoad;
         }
-        return claimed;
+        return columnLoad;
     }
 
-    /** Takes at most one decoding step, and returns whether every chunk was already decoded. */
-    boolean advance() {
-        boolean isComplete = true;
-        for (ChunkLoad load : loads) {
-            if (load.advance()) {
-                return false;
-            }
-            isComplete &= load.getChunk() != null;
+    /** Takes a step for each of the columns, and returns whether the selected rows of all are readable. */
+    boolean prepareColumns(List<Integer> columnIndexes) {
+        boolean isPrepared = true;
+        for (int columnIndex : columnIndexes) {
+            isPrepared &= getColumn(columnIndex).prepareRows(false);
         }
-        return isComplete;
+        return isPrepared;
     }
 
-    /** Returns the future to wait for, if every missing chunk is being read or decoded by another thread. */
+    int getConditionIndex() {
+        return conditionIndex;
+    }
+
+    void finishCondition() {
+        conditionIndex++;
+        nextRow = 0;
+    }
+
+    /** Returns the next selected rows, as {@link RowMask#findRows} does. */
+    @Nullable
+    Rows takeRows(int maxCount, int[] indexes) {
+        Rows rows = mask.findRows(nextRow, maxCount, indexes);
+        nextRow = rows == null || rows.count() < maxCount ? split.getRowCount() : rows.getEndRow();
+        return rows;
+    }
+
+    void addPinnedEntry(Entry<?> entry) {
+        pinnedEntries.add(entry);
+    }
+
+    /** Starts a read, during which the mask does not change. */
+    <T> CompletableFuture<T> runIo(Callable<T> operation) {
+        CompletableFuture<T> read = context.runIo(operation);
+        pendingReads.add(read);
+        return read;
+    }
+
+    /** Returns a read that must end before the next step. */
     @Nullable
     CompletableFuture<?> getBlocker() {
-        CompletableFuture<?> firstBlocker = null;
-        for (ChunkLoad load : loads) {
-            if (load.getChunk() == null) {
-                CompletableFuture<?> blocker = load.getBlocker();
-                if (blocker == null) {
-                    return null;
-                }
-                firstBlocker = firstBlocker == null ? blocker : firstBlocker;
-            }
+        while (!pendingReads.isEmpty() && pendingReads.getLast().isDone()) {
+            var _ = pendingReads.removeLast();
         }
-        return firstBlocker;
+        return pendingReads.isEmpty() ? null : pendingReads.getLast();
     }
 
-    List<ColumnChunk> getChunks() {
-        List<ColumnChunk> chunks = new ArrayList<>(loads.size());
-        loads.forEach(load -> chunks.add(requireNonNull(load.getChunk())));
-        return chunks;
-    }
-
-    @Override
-    public void close() {
-        releaseActions.forEach(Runnable::run);
-        releaseActions.clear();
+    /** Frees the columns, while no read is pending. They are loaded again if they are prepared again. */
+    void releaseColumns() {
+        Arrays.fill(columnLoads, null);
+        getResources().cache.releaseAll(pinnedEntries);
+        pinnedEntries.clear();
+        if (memory != null) {
+            memory.close();
+            memory = null;
+        }
     }
 }

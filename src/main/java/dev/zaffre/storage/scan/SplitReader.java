@@ -1,182 +1,192 @@
 package dev.zaffre.storage.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Batch;
-import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.JavaValues;
-import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.SliceSizer;
+import dev.zaffre.execution.expression.ExpressionCost;
 import dev.zaffre.execution.expression.LongRange;
 import dev.zaffre.execution.expression.Predicate;
 import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
-import dev.zaffre.plan.PlanNode;
-import dev.zaffre.storage.scan.ScanFilter.RangeTest;
-import dev.zaffre.storage.scan.ScanFilter.StringTest;
+import dev.zaffre.storage.scan.ScanCondition.NullTest;
+import dev.zaffre.storage.scan.ScanCondition.RangeTest;
+import dev.zaffre.storage.scan.ScanCondition.Residual;
+import dev.zaffre.storage.scan.ScanCondition.StringTest;
+import dev.zaffre.storage.segment.Chunk;
+import dev.zaffre.storage.segment.ChunkFilters;
+import dev.zaffre.storage.segment.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Filters the decoded chunks of one split after another, and materializes the selected rows in batches. Simple
- * conjuncts reduce a mask of the whole split; each other conjunct materializes its own columns for the remaining rows.
+ * Applies the conditions of a scan to the splits of one task, and decodes the rows that pass. Each condition loads its own
+ * columns for the rows that are left, so a column is not read for a split or a block that an earlier condition has excluded.
  */
 final class SplitReader {
-    private final ScanFilter filter;
+    private final List<Selector> selectors = new ArrayList<>();
     private final @Nullable TopNThreshold threshold;
     private final List<Integer> outputs;
     private final int batchSize;
     private final MemoryContext memory;
-    private final List<ScratchVector> scratchVectors = new ArrayList<>();
-    private final List<StringFilter> stringFilters = new ArrayList<>();
-    private final List<Residual> residuals = new ArrayList<>();
-    private final RowMask mask = new RowMask();
 
-    private final List<Residual> activeResiduals = new ArrayList<>();
-    private List<ColumnReader> chunks = List.of();
-    private int splitId;
-    private int[] candidateRows = {};
-    private int[] selectedRows = {};
-    private int selectedCount;
+    private int[] rowIndexes = {};
 
     SplitReader(
-            PlanNode.Scan scan,
-            ScanFilter filter,
+            List<ScanCondition> conditions,
             @Nullable TopNThreshold threshold,
-            int batchSize,
-            MemoryContext memory) {
-        this.filter = filter;
+            List<Integer> outputs,
+            OperatorContext context) {
         this.threshold = threshold;
-        this.outputs = scan.outputs();
-        this.batchSize = batchSize;
-        this.memory = memory;
-        scan.columns().forEach(column -> scratchVectors.add(new ScratchVector(column.type(), memory)));
-        for (StringTest test : filter.strings()) {
-            VectorBuilder value =
-                    new VectorBuilder(scan.columns().get(test.columnIndex()).type(), memory);
-            JavaValues.append(value, test.value());
-            stringFilters.add(new StringFilter(test, value.build(), createResidual(test.conjunct())));
-        }
-        filter.residuals().forEach(conjunct -> residuals.add(createResidual(conjunct)));
+        this.outputs = outputs;
+        batchSize = Math.clamp(Batch.MAX_BYTE_COUNT / (8L * outputs.size() + 1), 1, context.getBatchSize());
+        memory = context.getMemory();
+        conditions.forEach(condition -> selectors.add(new Selector(condition, context)));
     }
 
-    /** Starts a split, which has a chunk for each column of the scan. */
-    void openSplit(int newSplitId, int rowCount, List<ColumnReader> newChunks) {
-        splitId = newSplitId;
-        chunks = newChunks;
-        mask.reset(rowCount);
-        if (threshold != null) {
-            threshold.retainCandidates(getChunk(threshold.getColumnIndex()), mask);
+    /** Takes one step, and returns whether the rows of {@code load} are selected and readable. */
+    boolean prepareSplit(SplitLoad load) {
+        while (load.getConditionIndex() < selectors.size() && load.getMask().countRows() > 0) {
+            if (!selectors.get(load.getConditionIndex()).applyCondition(load)) {
+                return false;
+            }
+            load.finishCondition();
         }
-        for (RangeTest test : filter.ranges()) {
-            LongRange range = test.range();
-            getChunk(test.columnIndex()).retainRange(range.minimum(), range.maximum(), range.negated(), mask);
+        if (threshold != null
+                && load.getConditionIndex() == selectors.size()
+                && load.getMask().countRows() > 0) {
+            ColumnLoad keys = load.getColumn(threshold.getColumnIndex());
+            if (!keys.prepareRows(false)) {
+                return false;
+            }
+            threshold.retainCandidates(keys.getChunk(), load.getMask());
+            load.finishCondition();
         }
-        filter.nonNullColumns().forEach(columnIndex -> getChunk(columnIndex).retainNonNull(mask));
-        activeResiduals.clear();
-        stringFilters.forEach(this::applyStringFilter);
-        activeResiduals.addAll(residuals);
-        if (selectedRows.length < batchSize) {
-            int maxCount = Math.min(batchSize, mask.countRows());
-            selectedRows = ScratchArrays.ensureLength(selectedRows, maxCount);
-            candidateRows = ScratchArrays.ensureLength(candidateRows, maxCount);
-        }
+        return load.getMask().countRows() == 0 || load.prepareColumns(outputs);
     }
 
-    boolean isExhausted() {
-        return mask.isExhausted() && selectedCount == 0;
-    }
-
-    /** Examines up to a batch of candidate rows. Returns no batch until half a batch is selected or the split ends. */
+    /** Returns the next rows of a prepared split; absent after the last. */
     @Nullable
-    Batch readBatch() {
-        Batch batch = readSelectedRows();
-        if (batch != null && threshold != null) {
+    Batch readBatch(SplitLoad load) {
+        Rows rows = takeRows(load, batchSize);
+        if (rows == null) {
+            return null;
+        }
+        Batch batch = readRows(load, outputs, rows);
+        if (threshold != null) {
             threshold.addRows(batch);
         }
         return batch;
     }
 
-    private @Nullable Batch readSelectedRows() {
-        if (mask.isExhausted()) {
-            return null;
-        }
-        if (mask.isDense() && activeResiduals.isEmpty()) {
-            return readDenseBatch();
-        }
-        selectRows();
-        if (selectedCount == 0 || (2 * selectedCount < batchSize && !mask.isExhausted())) {
-            return null;
-        }
-        Batch batch = readRows(outputs, selectedRows, selectedCount);
-        selectedCount = 0;
-        return batch;
+    private @Nullable Rows takeRows(SplitLoad load, int maxCount) {
+        int selectedCount = load.getMask().countRows();
+        rowIndexes = ScratchArrays.ensureLength(rowIndexes, Math.min(maxCount, selectedCount));
+        return selectedCount == 0 ? null : load.takeRows(maxCount, rowIndexes);
     }
 
-    private Batch readDenseBatch() {
-        int firstRow = mask.getNextRow();
-        int count = mask.takeRange(batchSize);
-        List<Vector> vectors = new ArrayList<>(outputs.size());
-        for (int columnIndex : outputs) {
-            vectors.add(chunks.get(columnIndex).readRange(firstRow, count, scratchVectors.get(columnIndex)));
-        }
-        return new Batch(count, vectors, splitId);
-    }
-
-    private void selectRows() {
-        int count = mask.takeRows(candidateRows, batchSize - selectedCount);
-        for (int index = 0; index < activeResiduals.size() && count > 0; index++) {
-            Residual residual = activeResiduals.get(index);
-            count = residual.predicate().select(readRows(residual.columnIndexes(), candidateRows, count));
-            retainRows(candidateRows, residual.predicate().getRows(), count);
-        }
-        System.arraycopy(candidateRows, 0, selectedRows, selectedCount, count);
-        selectedCount += count;
-    }
-
-    private static void retainRows(int[] rows, int[] retainedIndexes, int count) {
-        for (int index = 0; index < count; index++) {
-            rows[index] = rows[retainedIndexes[index]];
-        }
-    }
-
-    private Batch readRows(List<Integer> columnIndexes, int[] rows, int count) {
+    private static Batch readRows(SplitLoad load, List<Integer> columnIndexes, Rows rows) {
         List<Vector> vectors = new ArrayList<>(columnIndexes.size());
         for (int columnIndex : columnIndexes) {
-            vectors.add(chunks.get(columnIndex).readRows(rows, count, scratchVectors.get(columnIndex)));
+            vectors.add(load.getColumn(columnIndex).readSelectedRows(rows));
         }
-        return new Batch(count, vectors, splitId);
+        return new Batch(rows.count(), vectors, load.getSplit().id());
     }
 
-    private void applyStringFilter(StringFilter stringFilter) {
-        int columnIndex = stringFilter.test().columnIndex();
-        Dictionary dictionary = chunks.get(columnIndex) instanceof ColumnChunk chunk ? chunk.getDictionary() : null;
-        if (dictionary == null) {
-            activeResiduals.add(stringFilter.fallback());
-            return;
+    /** Evaluates one condition: on the encoded chunk where it can, and otherwise on batches of decoded rows. */
+    private final class Selector {
+        private final ScanCondition condition;
+        private final List<Integer> columnIndexes;
+        private final SliceSizer sizer;
+        private final boolean hasUnboundedRowCost;
+        private @Nullable Predicate predicate;
+        private @Nullable Vector string;
+        private int lastRowCount;
+
+        Selector(ScanCondition condition, OperatorContext context) {
+            this.condition = condition;
+            sizer = new SliceSizer(context);
+            hasUnboundedRowCost =
+                    condition instanceof Residual && ExpressionCost.isUnbounded(List.of(condition.expression()));
+            columnIndexes = Expressions.findColumns(condition.expression()).stream()
+                    .boxed()
+                    .toList();
         }
-        Vector value = stringFilter.value();
-        int code = dictionary.findCode(value.getStringAddress(0), value.getStringLength(0));
-        getChunk(columnIndex).retainRange(code, code, stringFilter.test().negated(), mask);
+
+        /** Takes one step, and returns whether the condition has been applied to the whole split. */
+        boolean applyCondition(SplitLoad load) {
+            if (condition instanceof RangeTest test
+                    && load.getColumn(test.columnIndex()) instanceof StoredLoad column
+                    && column.isWithin(test.range())) {
+                return true;
+            }
+            if (!load.prepareColumns(columnIndexes)) {
+                return false;
+            }
+            return tryFilterChunk(load) || !filterNextBatch(load);
+        }
+
+        /** Returns false if the condition needs decoded rows. */
+        private boolean tryFilterChunk(SplitLoad load) {
+            ColumnLoad column = condition instanceof Residual ? null : load.getColumn(columnIndexes.getFirst());
+            Chunk chunk = column == null ? null : column.getChunk();
+            if (column == null || chunk == null) {
+                return false;
+            }
+            if (condition instanceof RangeTest(int _, LongRange range, Expression _)) {
+                ChunkFilters.retainRange(chunk, range.minimum(), range.maximum(), range.negated(), load.getMask());
+            } else if (condition instanceof NullTest test) {
+                ChunkFilters.retainNulls(chunk, test.negated(), load.getMask());
+            } else if (condition instanceof StringTest test
+                    && (chunk.hasDictionary() || column instanceof DerivedLoad)) {
+                int code = findCode(test, column, chunk);
+                ChunkFilters.retainRange(chunk, code, code, test.negated(), load.getMask());
+            } else {
+                return false;
+            }
+            return true;
+        }
+
+        /** Returns the integer that the string of {@code test} has in {@code chunk}, or -1. */
+        private int findCode(StringTest test, ColumnLoad column, Chunk chunk) {
+            if (string == null) {
+                VectorBuilder builder = new VectorBuilder(Type.VARBINARY, memory);
+                JavaValues.append(builder, test.value());
+                string = builder.build();
+            }
+            long address = string.getStringAddress(0);
+            int length = string.getStringLength(0);
+            return chunk.hasDictionary()
+                    ? chunk.findEntry(address, length)
+                    : requireNonNull(column.getDictionary(chunk)).findCode(address, length);
+        }
+
+        /** Returns false if no rows are left to test. */
+        private boolean filterNextBatch(SplitLoad load) {
+            Rows rows = takeRows(
+                    load, hasUnboundedRowCost ? Math.min(batchSize, sizer.computeNextSize(lastRowCount)) : batchSize);
+            if (rows == null) {
+                return false;
+            }
+            if (predicate == null) {
+                predicate =
+                        new Predicate(Expressions.remapColumns(condition.expression(), columnIndexes::indexOf), memory);
+            }
+            Batch batch = readRows(load, columnIndexes, rows);
+            sizer.beginCall();
+            int count = predicate.select(batch);
+            sizer.endCall();
+            lastRowCount = rows.count();
+            load.getMask().retainAmong(rows, predicate.getRows(), count);
+            return true;
+        }
     }
-
-    /** Returns a column that is in memory as a whole, as every column is but a derived one of flat strings. */
-    private ColumnChunk getChunk(int columnIndex) {
-        return (ColumnChunk) chunks.get(columnIndex);
-    }
-
-    private Residual createResidual(Expression conjunct) {
-        List<Integer> columnIndexes =
-                Expressions.findColumns(conjunct).stream().boxed().toList();
-        return new Residual(
-                columnIndexes, new Predicate(Expressions.remapColumns(conjunct, columnIndexes::indexOf), memory));
-    }
-
-    /** A conjunct over a batch of {@code columnIndexes}. */
-    private record Residual(List<Integer> columnIndexes, Predicate predicate) {}
-
-    /** {@code fallback} evaluates the test on flat chunks. */
-    private record StringFilter(StringTest test, Vector value, Residual fallback) {}
 }

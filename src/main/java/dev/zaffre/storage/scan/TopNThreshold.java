@@ -11,6 +11,9 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.storage.segment.Chunk;
+import dev.zaffre.storage.segment.ChunkFilters;
+import dev.zaffre.storage.segment.RowMask;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -92,12 +95,16 @@ public final class TopNThreshold {
         return rank < minimumRank;
     }
 
-    /** Removes the excluded rows of a split, given its chunk of the key. */
-    void retainCandidates(ColumnChunk keys, RowMask mask) {
+    /** Removes the excluded rows of a split, if it has a chunk of the key. */
+    void retainCandidates(@Nullable Chunk keys, RowMask mask) {
         long rank = minimumRank;
-        if (rank > Long.MIN_VALUE && !(key.nullsFirst() && keys.mayHaveNulls())) {
-            keys.retainRange(
-                    key.descending() ? rank : Long.MIN_VALUE, key.descending() ? Long.MAX_VALUE : ~rank, false, mask);
+        if (keys != null && rank > Long.MIN_VALUE && !(key.nullsFirst() && ChunkFilters.hasNulls(keys, mask))) {
+            ChunkFilters.retainRange(
+                    keys,
+                    key.descending() ? rank : Long.MIN_VALUE,
+                    key.descending() ? Long.MAX_VALUE : ~rank,
+                    false,
+                    mask);
         }
     }
 

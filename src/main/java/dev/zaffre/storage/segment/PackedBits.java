@@ -1,0 +1,167 @@
+package dev.zaffre.storage.segment;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.ULE;
+
+import dev.zaffre.columnar.BitPacking;
+import dev.zaffre.memory.NativeMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Kernels on unsigned integers of {@code width} bits each, lowest first. The SIMD kernels move the bytes of each integer into
+ * a lane and then shift it, so they read and write whole registers, into the padding of the buffers.
+ */
+final class PackedBits {
+    private static final MemorySegment MEMORY = NativeMemory.ALL;
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+
+    /** A lane is shifted by its own bit offset and by that of the register, each up to 7. */
+    private static final int MAX_SHIFT = 14;
+
+    /** Eight lanes or more end at a byte boundary, so the registers of a filter have no bit offset. */
+    private static final int MAX_INT_WIDTH = Integer.SIZE - (INTS.length() >= Byte.SIZE ? MAX_SHIFT / 2 : MAX_SHIFT);
+
+    private static final byte[][] INT_BYTE_INDEXES = createByteIndexes(Integer.BYTES);
+    private static final byte[][] LONG_BYTE_INDEXES = createByteIndexes(Long.BYTES);
+    private static final int[][] INT_SHIFTS = new int[Long.SIZE + 1][INTS.length()];
+    private static final long[][] LONG_SHIFTS = new long[Long.SIZE + 1][LONGS.length()];
+
+    static {
+        IntStream.rangeClosed(0, Long.SIZE).forEach(width -> {
+            Arrays.setAll(INT_SHIFTS[width], lane -> lane * width % Byte.SIZE);
+            Arrays.setAll(LONG_SHIFTS[width], lane -> INT_SHIFTS[width][lane]);
+        });
+    }
+
+    private PackedBits() {}
+
+    /** Returns the smallest supported width that holds the unsigned {@code maximum}. */
+    static int getWidth(long maximum) {
+        int bitCount = BitPacking.countBits(maximum);
+        return bitCount <= Long.SIZE - MAX_SHIFT ? bitCount : Math.ceilDiv(bitCount, Byte.SIZE) * Byte.SIZE;
+    }
+
+    /** Returns the bytes of {@code count} integers, padded to a multiple of 64 integers. */
+    static int getByteCount(int width, int count) {
+        return Long.BYTES * width * Math.ceilDiv(count, Long.SIZE);
+    }
+
+    /** Writes {@code base} plus each of {@code count} integers from {@code firstIndex} on, as longs. */
+    static void unpack(long source, int width, int firstIndex, int count, long base, long target) {
+        ByteVector byteIndexes = ByteVector.fromArray(BYTES, LONG_BYTE_INDEXES[width], 0);
+        LongVector shifts = LongVector.fromArray(LONGS, LONG_SHIFTS[width], 0);
+        long valueMask = getValueMask(width);
+        for (int index = 0; index < count; index += LONGS.length()) {
+            long bitIndex = (long) width * (firstIndex + index);
+            byteIndexes
+                    .selectFrom(ByteVector.fromMemorySegment(BYTES, MEMORY, source + (bitIndex >>> 3), LITTLE_ENDIAN))
+                    .reinterpretAsLongs()
+                    .lanewise(LSHR, shifts)
+                    .lanewise(LSHR, bitIndex & 7)
+                    .and(valueMask)
+                    .add(base)
+                    .intoMemorySegment(MEMORY, target + 8L * index, LITTLE_ENDIAN);
+        }
+    }
+
+    /**
+     * Writes {@code base} plus the integer of {@code rows[i]} to long {@code i} of {@code target}, from {@code index} on. Returns
+     * the first index that is {@code count} or whose row is not below {@code endRow}. {@code origin} is the address of row 0.
+     */
+    static int gather(long origin, long width, long base, int[] rows, int index, int count, int endRow, long target) {
+        long valueMask = getValueMask((int) width);
+        for (; index < count && rows[index] < endRow; index++) {
+            long bitIndex = width * rows[index];
+            long word = NativeMemory.getLong(origin + (bitIndex >>> 3));
+            NativeMemory.setLong(target + 8L * index, base + ((word >>> (bitIndex & 7)) & valueMask));
+        }
+        return index;
+    }
+
+    /**
+     * Clears the bit of each integer that is not from {@code low} to {@code low + span}, or that is if {@code negated}. The
+     * integers start at {@code firstWord} of {@code mask}.
+     */
+    static void retainRange(
+            long source, int width, long low, long span, boolean negated, long[] mask, int firstWord, int endWord) {
+        long origin = source - 8L * width * firstWord;
+        long inversion = negated ? -1 : 0;
+        if (width <= MAX_INT_WIDTH) {
+            retainInts(origin, width, (int) low, (int) span, inversion, mask, firstWord, endWord);
+        } else {
+            retainLongs(origin, width, low, span, inversion, mask, firstWord, endWord);
+        }
+    }
+
+    private static void retainInts(
+            long origin, int width, int low, int span, long inversion, long[] mask, int firstWord, int endWord) {
+        ByteVector byteIndexes = ByteVector.fromArray(BYTES, INT_BYTE_INDEXES[width], 0);
+        IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS[width], 0);
+        int valueMask = (int) getValueMask(width);
+        for (int word = firstWord; word < endWord; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                long address = origin + 8L * width * word + ((lane * width) >>> 3);
+                bits |= byteIndexes
+                                .selectFrom(ByteVector.fromMemorySegment(BYTES, MEMORY, address, LITTLE_ENDIAN))
+                                .reinterpretAsInts()
+                                .lanewise(LSHR, shifts)
+                                .lanewise(LSHR, (lane * width) & 7)
+                                .and(valueMask)
+                                .sub(low)
+                                .compare(ULE, span)
+                                .toLong()
+                        << lane;
+            }
+            mask[word] &= bits ^ inversion;
+        }
+    }
+
+    private static void retainLongs(
+            long origin, int width, long low, long span, long inversion, long[] mask, int firstWord, int endWord) {
+        ByteVector byteIndexes = ByteVector.fromArray(BYTES, LONG_BYTE_INDEXES[width], 0);
+        LongVector shifts = LongVector.fromArray(LONGS, LONG_SHIFTS[width], 0);
+        long valueMask = getValueMask(width);
+        for (int word = firstWord; word < endWord; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                long address = origin + 8L * width * word + ((lane * width) >>> 3);
+                bits |= byteIndexes
+                                .selectFrom(ByteVector.fromMemorySegment(BYTES, MEMORY, address, LITTLE_ENDIAN))
+                                .reinterpretAsLongs()
+                                .lanewise(LSHR, shifts)
+                                .lanewise(LSHR, (lane * width) & 7)
+                                .and(valueMask)
+                                .sub(low)
+                                .compare(ULE, span)
+                                .toLong()
+                        << lane;
+            }
+            mask[word] &= bits ^ inversion;
+        }
+    }
+
+    private static long getValueMask(int width) {
+        return width == 0 ? 0 : -1L >>> -width;
+    }
+
+    /** Returns, for each width, the source byte of each byte of a register with lanes of {@code laneSize} bytes. */
+    private static byte[][] createByteIndexes(int laneSize) {
+        byte[][] indexes = new byte[Long.SIZE + 1][BYTES.length()];
+        for (int width = 0; width <= Byte.SIZE * laneSize; width++) {
+            for (int index = 0; index < BYTES.length(); index++) {
+                indexes[width][index] = (byte) (index / laneSize * width / Byte.SIZE + index % laneSize);
+            }
+        }
+        return indexes;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.zaffre.storage.conversion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.manifest.ValueOrder;
+import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.testing.RandomRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SegmentWriterTest {
+    private static final List<Column> COLUMNS = RandomRows.ALL_TYPES.stream()
+            .map(type -> new Column(type.toString(), type))
+            .toList();
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private final OperatorHarness harness = new OperatorHarness(1000);
+
+    @Test
+    void aClusteringKeyOfAnyTypesSortsRowsStablyAndKeepsTheSplitSizes() throws IOException {
+        Random random = new Random(1);
+        for (int firstKey = 0; firstKey < COLUMNS.size(); firstKey++) {
+            int secondKey = random.nextInt(COLUMNS.size());
+            List<List<Object>> rows = RandomRows.generateRows(random, RandomRows.ALL_TYPES, 500);
+            Batch batch = harness.createBatch(RandomRows.ALL_TYPES, rows);
+            Path path = directory.resolve("segment-" + firstKey);
+            List<String> key =
+                    List.of(COLUMNS.get(firstKey).name(), COLUMNS.get(secondKey).name());
+            try (SegmentWriter writer = new SegmentWriter(path, COLUMNS, key)) {
+                writer.writeRows(batch.slice(0, 200));
+                writer.writeRows(batch.slice(200, 300));
+
+                FileIndex index = writer.finishFile("t/a");
+
+                assertThat(index.createEntry(COLUMNS).splitRowCounts()).containsExactly(200, 300);
+                assertThat(RandomRows.toComparable(readRows(path, index)))
+                        .isEqualTo(RandomRows.toComparable(rows.stream()
+                                .sorted(compareByColumn(firstKey).thenComparing(compareByColumn(secondKey)))
+                                .toList()));
+            }
+        }
+    }
+
+    @Test
+    void longStringsMakeSmallerSplits() throws IOException {
+        List<List<Object>> rows = IntStream.range(0, 1000)
+                .mapToObj(row -> List.<Object>of("x".repeat(30_000) + row))
+                .toList();
+        Path path = directory.resolve("segment");
+        try (SegmentWriter writer = new SegmentWriter(path, List.of(new Column("text", Type.VARCHAR)), List.of())) {
+            writer.writeRows(harness.createBatch(List.of(Type.VARCHAR), rows));
+
+            FileIndex index = writer.finishFile("t/a");
+
+            assertThat(index.getSplitCount()).isEqualTo(2);
+            assertThat(index.file().size()).isLessThan(1 << 20);
+            assertThat(readRows(path, index).equals(rows)).isTrue();
+        }
+    }
+
+    private static Comparator<List<Object>> compareByColumn(int columnIndex) {
+        return Comparator.comparing(row -> row.get(columnIndex), Comparator.nullsLast(ValueOrder::compare));
+    }
+
+    private List<List<Object>> readRows(Path path, FileIndex index) {
+        return IntStream.range(0, index.getSplitCount())
+                .mapToObj(split -> ParquetConverter.readSplit(
+                        path,
+                        index,
+                        split,
+                        index.listColumns(),
+                        harness.getFragment().memory()))
+                .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(row -> JavaValues.getRow(batch, row)))
+                .toList();
+    }
+}
