@@ -5,7 +5,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Workload;
 import dev.zaffre.dispatch.layout.BackupSpec;
-import dev.zaffre.dispatch.layout.FileCopies;
+import dev.zaffre.dispatch.layout.FileGroup;
 import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerGrid;
@@ -108,10 +108,10 @@ public final class ControlMessages {
     /** The addresses of a view's workers, of which the caller has {@code ownIndex}. */
     public record Members(List<NodeAddress> addresses, int ownIndex) {}
 
-    public record TableInView(long viewId, String tableName, String tableVersion) {}
+    public record TableInView(long viewId, String tableName, String tableVersion, Set<Long> knownGroupIds) {}
 
     /** The files of a table version that the caller holds, in table order. */
-    public record HeldFiles(List<FileCopies> files) {}
+    public record HeldFiles(List<FileGroup> groups) {}
 
     /**
      * Starts an attempt on the workers of the receiver's range at {@code depth} of {@code grid}.

@@ -136,13 +136,13 @@ public final class CoordinatorStorage implements AutoCloseable {
     }
 
     /**
-     * Returns a number that increases after each change of {@link #getHolders} or {@link #isDrained}. Read it before the
-     * values that it guards. It takes no lock.
+     * Returns a number that increases after each change of {@link #getHolders} for an existing file, or of {@link #isDrained}.
+     * Read it before the values that it guards. It takes no lock.
      */
     public long getPlacementVersion() {
         return holdings.getChangeCount()
                 + preparationCount.get()
-                + pins.getCurrent().getState().generation();
+                + pins.getCurrent().getPlacementVersion();
     }
 
     /** Returns whether new queries should avoid the worker, because it stops when the earlier ones have ended. */
@@ -157,7 +157,9 @@ public final class CoordinatorStorage implements AutoCloseable {
 
     private void prepareVersions(TableSet proposed) {
         try (TableSnapshot snapshot = new TableSnapshot(pins, proposed)) {
-            preparationCount.incrementAndGet();
+            if (proposed.getPlacementVersion() != pins.getCurrent().getPlacementVersion()) {
+                preparationCount.incrementAndGet();
+            }
             preparer.prepareVersions(snapshot).handle((_, _) -> true).join();
         }
     }

@@ -5,6 +5,9 @@ package dev.zaffre.storage;
  *
  * @param id the index among all splits of the table version, in table order
  * @param indexInFile the index among the splits of its file
- * @param firstRow the ordinal of its first row in the table version
  */
-public record Split(int id, long fileId, int indexInFile, int rowCount, long firstRow) {}
+public record Split(int id, long fileId, int indexInFile, int rowCount) {
+    public Split withId(int newId) {
+        return new Split(newId, fileId, indexInFile, rowCount);
+    }
+}

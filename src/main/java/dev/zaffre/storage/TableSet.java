@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The table versions of one generation of the catalog. Immutable. */
 final class TableSet {
-    static final TableSet EMPTY = new TableSet(CatalogState.EMPTY, Map.of());
+    static final TableSet EMPTY = new TableSet(CatalogState.EMPTY, Map.of(), 0);
 
     private final CatalogState state;
     private final Map<String, TableVersion> tablesByName;
     private final List<TableSchema> schemas;
+    private final long placementVersion;
 
-    private TableSet(CatalogState state, Map<String, TableVersion> tablesByName) {
+    private TableSet(CatalogState state, Map<String, TableVersion> tablesByName, long placementVersion) {
+        this.placementVersion = placementVersion;
         this.state = state;
         this.tablesByName = tablesByName;
         schemas = listManifests().stream().map(Manifest::schema).toList();
@@ -36,7 +38,17 @@ final class TableSet {
                     table.getKey(),
                     previous != null && isUnchanged ? previous : TableVersion.read(table.getValue(), blobs, previous));
         }
-        return new TableSet(next, tables);
+        boolean keepsPlacement = next.drainedWorkerIds().equals(state.drainedWorkerIds())
+                && tables.keySet().equals(tablesByName.keySet())
+                && tables.entrySet().stream()
+                        .allMatch(table -> table.getValue().equals(tablesByName.get(table.getKey()))
+                                || table.getValue().keepsPlacement());
+        return new TableSet(next, tables, placementVersion + (keepsPlacement ? 0 : 1));
+    }
+
+    /** Returns a number that increases with each change, except those that only add and remove some files of a table. */
+    long getPlacementVersion() {
+        return placementVersion;
     }
 
     /** Returns the table of this name, ignoring case. */

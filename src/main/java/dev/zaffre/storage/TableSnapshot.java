@@ -5,6 +5,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.manifest.ManifestIndex;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -42,6 +43,11 @@ public final class TableSnapshot implements AutoCloseable {
     /** Returns every split of the table version of {@code scan}, in table order; the same list on each call. */
     public List<Split> listAllSplits(PlanNode.Scan scan) {
         return getReadableVersion(scan).getAllSplits();
+    }
+
+    /** Returns the files of the table version of {@code scan}; the same object on each call. */
+    public ManifestIndex getManifestIndex(PlanNode.Scan scan) {
+        return getReadableVersion(scan).getIndex();
     }
 
     /** Returns the rows of the splits that workers do not prune; an estimate if the sample is not the whole table. */

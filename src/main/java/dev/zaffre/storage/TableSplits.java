@@ -19,18 +19,15 @@ final class TableSplits extends AbstractList<Split> implements RandomAccess {
     /** For each part, and then the total. */
     private final int[] firstSplitIds;
 
-    private final long[] firstRows;
-
     TableSplits(List<PartIndex> parts) {
         this.parts = parts;
         partPruner =
                 SplitPruner.of(Lists.transform(parts, part -> part.getPart().statistics()));
         firstSplitIds = new int[parts.size() + 1];
-        firstRows = new long[parts.size() + 1];
+
         for (int index = 0; index < parts.size(); index++) {
             firstSplitIds[index + 1] =
                     Math.addExact(firstSplitIds[index], parts.get(index).getSplitCount());
-            firstRows[index + 1] = firstRows[index] + parts.get(index).getRowCount();
         }
     }
 
@@ -47,11 +44,7 @@ final class TableSplits extends AbstractList<Split> implements RandomAccess {
         int entryIndex = part.findEntryIndex(indexInPart);
         Manifest.Entry entry = part.getPart().entries().get(entryIndex);
         int indexInFile = indexInPart - part.getFirstSplitIndex(entryIndex);
-        long firstRow = firstRows[partIndex] + part.getFirstRow(entryIndex);
-        for (int index = 0; index < indexInFile; index++) {
-            firstRow += entry.splitRowCounts().get(index);
-        }
-        return new Split(id, entry.fileId(), indexInFile, entry.splitRowCounts().get(indexInFile), firstRow);
+        return new Split(id, entry.fileId(), indexInFile, entry.splitRowCounts().get(indexInFile));
     }
 
     /** Returns, in their order, the splits that the filter of {@code scan} does not exclude by their statistics. */

@@ -38,6 +38,11 @@ final class TableVersion {
         return index;
     }
 
+    /** Returns whether rows of the previous version were changed, and the files that remain have the same workers. */
+    boolean keepsPlacement() {
+        return getManifest().isModified() && !index.hasReassignedFile();
+    }
+
     TableSplits getAllSplits() {
         return splits;
     }

@@ -1,67 +1,68 @@
 package dev.zaffre.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import dev.zaffre.dispatch.layout.FileCopies;
+import dev.zaffre.dispatch.layout.FileGroup;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.SplitAssignment;
 import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
 import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.Split;
-import dev.zaffre.storage.SplitIndex;
 import dev.zaffre.storage.WorkerStorage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The splits of one table version that this worker holds. Thread-safe. */
 final class HeldSplits {
-    /** Interactive attempts, batch attempts and backups have different assignments at the same time. */
-    private static final int MAX_CACHED_ASSIGNMENT_COUNT = 16;
+    private record GroupRange(HeldGroup group, int firstSplitId) {}
 
-    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-    private record OwnSplits(int[] sortedIds, SplitSet set) {
-        OwnSplits(int[] sortedIds) {
-            this(sortedIds, SplitSet.of(IntStream.of(sortedIds)));
+    private final Map<Long, HeldGroup> groupsById = new HashMap<>();
+    private final List<GroupRange> ranges = new ArrayList<>();
+    private final LoadingCache<SplitAssignment, SplitSet> setsByAssignment = CacheBuilder.newBuilder()
+            .maximumSize(HeldGroup.MAX_CACHED_ASSIGNMENT_COUNT)
+            .build(CacheLoader.from(assignment -> SplitSet.of(listOwnIds(assignment))));
+
+    /** {@code knownGroups} has, by id, those of {@code groups} that come without files. */
+    HeldSplits(List<FileGroup> groups, Map<Long, HeldGroup> knownGroups, int ownIndex, WorkerStorage storage) {
+        for (FileGroup group : groups) {
+            HeldGroup held = group.files() == null
+                    ? requireNonNull(knownGroups.get(group.id()))
+                    : new HeldGroup(group.files(), ownIndex, storage);
+            groupsById.put(group.id(), held);
+            ranges.add(new GroupRange(held, group.firstSplitId()));
         }
     }
 
-    private final List<FileCopies> files;
-    private final SplitIndex index;
-    private final int ownIndex;
-    private final LoadingCache<SplitAssignment, OwnSplits> splitsByAssignment = CacheBuilder.newBuilder()
-            .maximumSize(MAX_CACHED_ASSIGNMENT_COUNT)
-            .build(CacheLoader.from(this::findOwnSplits));
-
-    /** {@code files} are in table order. */
-    HeldSplits(List<FileCopies> files, int ownIndex, WorkerStorage storage) {
-        this.files = files;
-        this.ownIndex = ownIndex;
-        index = storage.indexSplits(
-                files.stream().flatMap(file -> file.listSplits().stream()).toList());
+    Map<Long, HeldGroup> getGroupsById() {
+        return groupsById;
     }
 
     AssignedSplits selectSplits(PlanNode.Scan scan, ScanSpec spec, SplitAssignment assignment) {
-        OwnSplits own = splitsByAssignment.getUnchecked(assignment);
-        OwnSplits selected = spec.splitIds() == null
-                ? own
-                : new OwnSplits(IntStream.of(own.sortedIds())
-                        .filter(BitSet.valueOf(spec.splitIds())::get)
-                        .toArray());
-        List<Split> scanned = new ArrayList<>(index.listCandidates(scan));
-        scanned.removeIf(split -> Arrays.binarySearch(selected.sortedIds(), split.id()) < 0);
-        return new AssignedSplits(scanned, selected.set());
+        BitSet listedIds = spec.splitIds() == null ? null : BitSet.valueOf(spec.splitIds());
+        List<Split> scanned = ranges.stream()
+                .flatMap(range -> range.group()
+                        .findCandidates(scan, assignment)
+                        .map(split -> split.withId(range.firstSplitId() + split.id())))
+                .filter(split -> listedIds == null || listedIds.get(split.id()))
+                .toList();
+        return new AssignedSplits(
+                scanned,
+                listedIds == null
+                        ? setsByAssignment.getUnchecked(assignment)
+                        : SplitSet.of(listOwnIds(assignment).filter(listedIds::get)));
     }
 
-    private OwnSplits findOwnSplits(SplitAssignment assignment) {
-        return new OwnSplits(files.stream()
-                .flatMap(file -> file.listSplits().stream()
-                        .filter(split -> assignment.chooseReader(file.holders(), split) == ownIndex))
-                .mapToInt(Split::id)
-                .toArray());
+    private IntStream listOwnIds(SplitAssignment assignment) {
+        return ranges.stream()
+                .flatMapToInt(range ->
+                        IntStream.of(range.group().getOwnIds(assignment)).map(id -> range.firstSplitId() + id));
     }
 }

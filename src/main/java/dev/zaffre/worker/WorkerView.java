@@ -1,5 +1,6 @@
 package dev.zaffre.worker;
 
+import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages;
@@ -15,10 +16,15 @@ import java.util.concurrent.ConcurrentHashMap;
 /** A worker's copy of a coordinator's view: the addresses of all workers, and the splits that this one holds. */
 final class WorkerView {
 
+    /** Attempts on the previous versions of a table may still start. */
+    private static final int RETAINED_VERSION_COUNT = 4;
+
     private final long id;
     private final Members members;
     private final Connection coordinator;
-    private final Map<TableInView, CompletableFuture<HeldSplits>> splitsByTable = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, CompletableFuture<HeldSplits>>> splitsByTableAndVersion =
+            new ConcurrentHashMap<>();
+    private final Map<String, Map<Long, HeldGroup>> lastGroupsByTable = new ConcurrentHashMap<>();
 
     WorkerView(long id, Members members, Connection coordinator) {
         this.id = id;
@@ -36,13 +42,24 @@ final class WorkerView {
 
     /** Returns this worker's splits of the table version that {@code scan} reads. */
     CompletableFuture<HeldSplits> getHeldSplits(PlanNode.Scan scan, WorkerStorage storage) {
-        TableInView table = new TableInView(id, scan.tableName(), scan.tableVersion());
-        return Futures.getOrFetch(splitsByTable, table, () -> fetchSplits(table, storage));
+        Map<String, CompletableFuture<HeldSplits>> splitsByVersion = splitsByTableAndVersion.computeIfAbsent(
+                scan.tableName(),
+                _ -> CacheBuilder.newBuilder()
+                        .maximumSize(RETAINED_VERSION_COUNT)
+                        .<String, CompletableFuture<HeldSplits>>build()
+                        .asMap());
+        return Futures.getOrFetch(splitsByVersion, scan.tableVersion(), () -> fetchSplits(scan, storage));
     }
 
-    private CompletableFuture<HeldSplits> fetchSplits(TableInView table, WorkerStorage storage) {
+    private CompletableFuture<HeldSplits> fetchSplits(PlanNode.Scan scan, WorkerStorage storage) {
+        Map<Long, HeldGroup> knownGroups = lastGroupsByTable.getOrDefault(scan.tableName(), Map.of());
+        TableInView table = new TableInView(id, scan.tableName(), scan.tableVersion(), knownGroups.keySet());
         return coordinator
                 .call(ControlMessages.GET_FILES, table, ControlMessages.CALL_TIMEOUT)
-                .thenApply(response -> new HeldSplits(response.files(), getOwnIndex(), storage));
+                .thenApply(response -> {
+                    HeldSplits splits = new HeldSplits(response.groups(), knownGroups, getOwnIndex(), storage);
+                    lastGroupsByTable.put(scan.tableName(), splits.getGroupsById());
+                    return splits;
+                });
     }
 }

@@ -126,7 +126,7 @@ class ScanTest {
     void aWorkerDoesNotPruneAFileThatItLacks() {
         cluster.startNodes(1);
         Expression filter = call(EQUAL, new ColumnReference(0, Type.BIGINT), createBigint(-1));
-        SplitIndex index = cluster.getWorker(WORKER).storage().indexSplits(List.of(new Split(0, 42, 0, 10, 0)));
+        SplitIndex index = cluster.getWorker(WORKER).storage().indexSplits(List.of(new Split(0, 42, 0, 10)));
 
         try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
             assertThatThrownBy(() -> index.listCandidates(StorageCluster.createScan(snapshot, "t", filter)))
@@ -211,8 +211,8 @@ class ScanTest {
             assertThat(cluster.runScan(WORKER, scan, snapshot.listSplits(scan), 4096))
                     .hasSameSizeAs(allRows);
             assertThat(snapshot.listSplits(scan))
-                    .extracting(Split::firstRow)
-                    .containsExactly(0L, 2_048L, 2_500L, 4_548L, 5_000L, 7_048L);
+                    .extracting(Split::rowCount)
+                    .containsExactly(2_048, 452, 2_048, 452, 2_048, 452);
             assertThat(cluster.readTable("t")).isEqualTo(allRows);
             assertThat(cluster.getWorker(WORKER).cachePool().getUsedBytes()).isZero();
         }

@@ -15,6 +15,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.CoordinatorStorage;
 import dev.zaffre.storage.Split;
 import dev.zaffre.storage.TableSnapshot;
+import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.transport.TransportSettings;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -86,14 +87,14 @@ public final class AttemptPlanner {
             ClusterView view,
             WorkerStates workers) {
         List<Split> allSplits = tables.listAllSplits(scan);
-        TablePlacement placement =
-                view.getPlacement(scan, () -> new TablePlacement(allSplits, storage::getHolders, view));
+        ManifestIndex table = tables.getManifestIndex(scan);
+        TablePlacement placement = view.getPlacement(table, storage::getHolders);
         BitSet scanners =
                 splits == null && allSplits.size() > maxListedSplitCount ? placement.findScanners(workers) : null;
         if (scanners != null) {
             long rowCount = tables.countCandidateRows(scan);
-            Split last = allSplits.getLast();
-            double splitCount = (double) rowCount / (last.firstRow() + last.rowCount()) * allSplits.size();
+
+            double splitCount = (double) rowCount / table.getManifest().schema().rowCount() * allSplits.size();
             if (splitCount > SELECTIVE_SHARE * view.getMembers().size()) {
                 return placeAllSplits(allSplits.size(), rowCount, scanners, workers);
             }
@@ -115,7 +116,7 @@ public final class AttemptPlanner {
         long[] rowCounts = new long[taskCounts.length];
         BitSet ids = new BitSet();
         for (Split split : splits) {
-            int index = workers.chooseHolder(placement.listHolders(split.fileId()), split);
+            int index = workers.chooseHolder(placement.listHolders(split), split);
             if (index == WorkerStates.NO_WORKER) {
                 throw new ZaffreException(
                         ErrorCode.DATA_UNAVAILABLE,

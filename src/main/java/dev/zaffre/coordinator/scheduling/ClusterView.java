@@ -1,11 +1,13 @@
 package dev.zaffre.coordinator.scheduling;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.MapMaker;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.dispatch.layout.WorkerStates;
-import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.manifest.ManifestIndex;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -33,7 +36,14 @@ public final class ClusterView {
     private final long id;
     private final List<WorkerSession> members;
     private final Map<String, Integer> indexesById = new HashMap<>();
-    private final Map<List<String>, TablePlacement> placementsByVersion = new ConcurrentHashMap<>();
+    private final Map<List<String>, TablePlacement> placementsByVersion =
+            new MapMaker().weakValues().makeMap();
+
+    /** Keeps a placement for as long as a query or the catalog refers to its table version. */
+    private final Map<ManifestIndex, TablePlacement> placementsByManifest =
+            new MapMaker().weakKeys().makeMap();
+
+    private final Map<String, TablePlacement> lastPlacementsByTableName = new ConcurrentHashMap<>();
     private final long medianJoinNanos;
     private final Supplier<byte[]> slowWorkers =
             Suppliers.memoizeWithExpiration(this::findSlowWorkers, Duration.ofSeconds(1));
@@ -90,14 +100,32 @@ public final class ClusterView {
         return new WorkerStates(shares, taskLimits, slowWorkers.get());
     }
 
-    /** Returns the placement of the table version of {@code scan}, which {@code factory} creates if it is the first. */
-    TablePlacement getPlacement(PlanNode.Scan scan, Supplier<TablePlacement> factory) {
-        return placementsByVersion.computeIfAbsent(List.of(scan.tableName(), scan.tableVersion()), _ -> factory.get());
+    /** Returns the placement of a table version. {@code listHolderIds} returns the ids of a file's workers. */
+    TablePlacement getPlacement(ManifestIndex table, LongFunction<List<String>> listHolderIds) {
+        TableSchema schema = table.getManifest().schema();
+        TablePlacement known = placementsByManifest.get(table);
+        return known != null
+                ? known
+                : lastPlacementsByTableName.compute(schema.name(), (_, previous) -> {
+                    TablePlacement placement = placementsByVersion.computeIfAbsent(
+                            List.of(schema.name(), schema.version()),
+                            _ -> new TablePlacement(
+                                    table.getParts(), fileId -> findIndexes(listHolderIds.apply(fileId)), previous));
+                    placementsByManifest.put(table, placement);
+                    return placement;
+                });
     }
 
     @Nullable
     TablePlacement findPlacement(String tableName, String tableVersion) {
         return placementsByVersion.get(List.of(tableName, tableVersion));
+    }
+
+    private List<Integer> findIndexes(List<String> workerIds) {
+        return workerIds.stream()
+                .map(this::findIndex)
+                .filter(index -> index != WorkerStates.NO_WORKER)
+                .toList();
     }
 
     private byte[] findSlowWorkers() {

@@ -88,7 +88,7 @@ public final class ViewRegistry {
         if (placement == null) {
             throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No query has placed " + request);
         }
-        return new HeldFiles(placement.listFiles(findIndex(requested, worker)));
+        return new HeldFiles(placement.listGroups(findIndex(requested, worker), request.knownGroupIds()));
     }
 
     private synchronized ClusterView findView(long viewId) {

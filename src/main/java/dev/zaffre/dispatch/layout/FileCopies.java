@@ -1,34 +1,20 @@
 package dev.zaffre.dispatch.layout;
 
 import dev.zaffre.storage.Split;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The splits of one file of a table version, and the workers of a view that hold it.
+ * The splits of one file, and the workers of a view that hold it.
  *
- * @param firstRow the ordinal of the file's first row in the table version
+ * @param firstSplitIndex the index of the file's first split among those of its {@link FileGroup}
  */
-public record FileCopies(
-        long fileId, int firstSplitId, long firstRow, List<Integer> splitRowCounts, List<Integer> holders) {
-    /** Describes the file that has exactly {@code splits}. */
-    public static FileCopies of(List<Split> splits, List<Integer> holders) {
-        Split first = splits.getFirst();
-        return new FileCopies(
-                first.fileId(),
-                first.id(),
-                first.firstRow(),
-                splits.stream().map(Split::rowCount).toList(),
-                holders);
-    }
-
-    public List<Split> listSplits() {
-        List<Split> splits = new ArrayList<>();
-        long row = firstRow;
-        for (int rowCount : splitRowCounts) {
-            splits.add(new Split(firstSplitId + splits.size(), fileId, splits.size(), rowCount, row));
-            row += rowCount;
-        }
-        return splits;
+public record FileCopies(long fileId, int firstSplitIndex, List<Integer> splitRowCounts, List<Integer> holders) {
+    /** Returns the splits, with the ids that they have if the first split of the group has {@code firstSplitId}. */
+    public List<Split> listSplits(int firstSplitId) {
+        return IntStream.range(0, splitRowCounts.size())
+                .mapToObj(index ->
+                        new Split(firstSplitId + firstSplitIndex + index, fileId, index, splitRowCounts.get(index)))
+                .toList();
     }
 }

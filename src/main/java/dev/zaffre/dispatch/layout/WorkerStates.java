@@ -54,7 +54,7 @@ public record WorkerStates(byte[] shares, byte[] taskLimits, byte[] slowWorkers)
         if (preferred == NO_WORKER) {
             return findHolder(holders, AVOIDED, split.indexInFile());
         }
-        if (Math.floorMod(Hashing.mix(split.id() + 1L), FULL_SHARE) < shares[preferred]) {
+        if (Math.floorMod(Hashing.mix(split.fileId() + split.indexInFile() + 1), FULL_SHARE) < shares[preferred]) {
             return preferred;
         }
         int alternative = findHolder(holders, AVOIDED + 1, split.indexInFile() + 1);

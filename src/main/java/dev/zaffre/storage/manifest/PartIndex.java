@@ -25,21 +25,18 @@ public final class PartIndex {
     /** For each entry, and then the total. */
     private final int[] firstSplitIndexes;
 
-    /** For each entry, and then the total. */
-    private final long[] firstRows;
-
     private final SplitPruner splitPruner;
 
     PartIndex(ManifestPart part) {
         this.part = part;
         List<Manifest.Entry> entries = part.entries();
         firstSplitIndexes = new int[entries.size() + 1];
-        firstRows = new long[entries.size() + 1];
+
         for (int index = 0; index < entries.size(); index++) {
             Manifest.Entry entry = entries.get(index);
             firstSplitIndexes[index + 1] =
                     firstSplitIndexes[index] + entry.splitRowCounts().size();
-            firstRows[index + 1] = firstRows[index] + entry.countRows();
+
             requestIds.addAll(entry.requestIds());
             entry.workerIds()
                     .forEach(id -> entriesByWorkerId
@@ -65,16 +62,8 @@ public final class PartIndex {
         return firstSplitIndexes[part.entries().size()];
     }
 
-    public long getRowCount() {
-        return firstRows[part.entries().size()];
-    }
-
     public int getFirstSplitIndex(int entryIndex) {
         return firstSplitIndexes[entryIndex];
-    }
-
-    public long getFirstRow(int entryIndex) {
-        return firstRows[entryIndex];
     }
 
     /** Returns the index of the entry that has the split at {@code splitIndex}. */

@@ -214,7 +214,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     private List<Split> listSplits() {
         return IntStream.range(0, workerCount * SPLITS_PER_WORKER)
-                .mapToObj(id -> new Split(id, id, 0, ROWS_PER_SPLIT, (long) id * ROWS_PER_SPLIT))
+                .mapToObj(id -> new Split(id, id, 0, ROWS_PER_SPLIT))
                 .toList();
     }
 
@@ -384,7 +384,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
             List<Row> rows = new ArrayList<>();
             inputs.forEach(input -> rows.addAll(input.rows()));
             for (int index = taskIndex; index < group.splits().scanned().size(); index += group.taskCount()) {
-                int firstRow = (int) group.splits().scanned().get(index).firstRow();
+                int firstRow = group.splits().scanned().get(index).id() * ROWS_PER_SPLIT;
                 IntStream.range(firstRow, firstRow + ROWS_PER_SPLIT)
                         .forEach(id -> rows.add(new Row(id, random.nextLong())));
             }
