@@ -37,6 +37,9 @@ record ParameterTypes(ColumnRegistry columns) {
 
     /** Returns the type for a parameter that is cast to {@code target}. The cast, not the driver, must round it. */
     static ParameterType deriveCastType(Type target) {
+        if (target.equals(Type.UUID)) {
+            return new ParameterType(Type.VARCHAR);
+        }
         return target.isExactNumeric() && fitsDouble(target) ? EXACT_NUMBER : new ParameterType(target);
     }
 
@@ -76,7 +79,7 @@ record ParameterTypes(ColumnRegistry columns) {
             if (Types.isNumeric(type)) {
                 return deriveNumberType(name, typedOperands);
             }
-            return name.equals("+") && Types.isTemporal(type) ? EXACT_NUMBER : deriveCastType(type);
+            return name.equals("+") && Types.isTemporal(type) ? EXACT_NUMBER : new ParameterType(type);
         });
     }
 

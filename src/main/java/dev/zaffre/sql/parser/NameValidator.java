@@ -268,6 +268,7 @@ final class NameValidator extends SqlValidatorImpl {
         Set<String> aliases = ColumnNames.collectAliases(select);
         List<SqlNode> items = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
+            checkColumnCount(items.size(), select);
             if (!(item instanceof SqlIdentifier)) {
                 items.add(item);
                 continue;

@@ -30,8 +30,8 @@ enum DocumentedDifference {
     DATE_RANGE("Dates reach 5.8 million years"),
     INTERVAL_COLUMN("is not a column type"),
     INFINITE_INTERVAL("An interval is never infinite"),
-BINARY_CONVERSION("`VARBINARY` has no `reverse` and no cast to or from an integer"),
-INTERVAL_FACTOR("for a whole number `n`"),
+    BINARY_CONVERSION("`VARBINARY` has no `reverse` and no cast to or from an integer"),
+    INTERVAL_FACTOR("for a whole number `n`"),
     FORMATTED_NUMBER("`to_char` takes a date or timestamp"),
     CONSTANT_PATTERN("Regular expressions are constants"),
     LIKE_OPERANDS("`LIKE` takes only text, and always fails for a pattern that ends with its escape character");
@@ -117,9 +117,16 @@ INTERVAL_FACTOR("for a whole number `n`"),
                         && String.valueOf(actual.text()).equals(expected.text().replace("02-29 23", "03-01 04"));
             case DATE_RANGE -> expected.hasError("22008") && row.hasValue("-32768|2147483647|-2147483648|-?\\d{16,}");
             case INTERVAL_COLUMN -> "interval".equals(expected.type()) && actual.isRefused();
-            case INFINITE_INTERVAL -> row.hasValue(".*infinity.*") && (actual.hasError("Cannot subtract with an infinite") || actual.hasError("not a valid interval"));
-case BINARY_CONVERSION -> actual.isRefused() && (row.hasOperand("bytea") ? row.hasTemplate("a::(smallint|integer|bigint)|reverse.*") : row.hasOperand("smallint", "integer", "bigint") && row.hasTemplate("a::bytea"));
-case INTERVAL_FACTOR -> actual.hasError("An interval can be multiplied only by an integer");
+            case INFINITE_INTERVAL ->
+                row.hasValue(".*infinity.*")
+                        && (actual.hasError("Cannot subtract with an infinite")
+                                || actual.hasError("not a valid interval"));
+            case BINARY_CONVERSION ->
+                actual.isRefused()
+                        && (row.hasOperand("bytea")
+                                ? row.hasTemplate("a::(smallint|integer|bigint)|reverse.*")
+                                : row.hasOperand("smallint", "integer", "bigint") && row.hasTemplate("a::bytea"));
+            case INTERVAL_FACTOR -> actual.hasError("An interval can be multiplied only by an integer");
             case FORMATTED_NUMBER ->
                 row.hasTemplate("to_char.*") && actual.isRefused() && !row.hasOperand("date", "timestamp");
             case CONSTANT_PATTERN ->

@@ -14,11 +14,27 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CastTest {
+    @Property(seed = "1", tries = 200)
+    void offsetConvertsTimestampToUtc(
+            @ForAll int epochSecond, @ForAll @IntRange(min = -57_599, max = 57_599) int offsetSeconds) {
+        Instant instant = Instant.ofEpochSecond(epochSecond);
+        String text = instant.atOffset(ZoneOffset.ofTotalSeconds(offsetSeconds)).toString();
+        assertThat(ExpressionTester.evaluateConstant(
+                        ScalarFunction.CAST, Type.TIMESTAMP, ExpressionTester.createText(text)))
+                .isEqualTo(LocalDateTime.ofInstant(instant, ZoneOffset.UTC));
+    }
+
     @ParameterizedTest
     @CsvSource(textBlock = """
             BOOLEAN,   ' YES ',                           true
