@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
         description = "Run the retail workload against a cluster, and check a sample of the answers.",
         subcommands = {
             BenchCommand.Steady.class,
+            BenchCommand.Share.class,
             BenchCommand.Saturation.class,
             BenchCommand.Single.class,
             BenchCommand.Export.class,
@@ -37,6 +38,8 @@ import picocli.CommandLine.Option;
             CheckHistoryCommand.class
         })
 final class BenchCommand {
+    private static final double DASHBOARD_RATE = 80;
+
     @Command(showDefaultValues = true, sortOptions = false)
     abstract static class MixCommand implements Callable<Integer> {
         @Mixin
@@ -59,7 +62,7 @@ final class BenchCommand {
         @Option(
                 names = "--client-scale",
                 paramLabel = "X",
-                description = "Multiplies the number of closed-loop clients.")
+                description = "Multiplies the number of closed-loop clients; in 'share', also the dashboards' rate.")
         double clientScale = 1;
 
         @Option(names = "--check-interval", paramLabel = "N", description = "Check one answer in N; 0 checks none.")
@@ -90,7 +93,7 @@ final class BenchCommand {
     @Command(name = "steady", description = "Open-loop dashboards beside analysts and exports.")
     static class Steady extends MixCommand {
         @Option(names = "--dashboard-rate", paramLabel = "X", description = "Dashboard queries per second.")
-        double dashboardRate = 80;
+        double dashboardRate = DASHBOARD_RATE;
 
         @Option(
                 names = "--analyst-period",
@@ -116,6 +119,16 @@ final class BenchCommand {
             Arguments.requirePositive("--analyst-period", analystPeriod.toMillis());
             return parseOptions(
                     Mix.STEADY, dashboardRate, analystPeriod, requireNonNullElse(analystRampUp, analystPeriod));
+        }
+    }
+
+    @Command(name = "share", description = "The dashboards and analysts that each worker of a 60 TB cluster serves.")
+    static final class Share extends MixCommand {
+        private static final Duration ANALYST_PERIOD = Duration.ofMinutes(5);
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            return runMix(parseOptions(Mix.SHARE, DASHBOARD_RATE * clientScale, ANALYST_PERIOD, ANALYST_PERIOD));
         }
     }
 

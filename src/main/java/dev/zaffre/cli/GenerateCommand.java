@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "generate", description = "Write the retail dataset as Parquet.", showDefaultValues = true)
 final class GenerateCommand implements Callable<Integer> {
-    @Option(names = "--preset", paramLabel = "small|host", description = "Dataset size.")
+    @Option(names = "--preset", paramLabel = "small|host|share", description = "Dataset size.")
     Preset preset = Preset.SMALL;
 
     @Option(names = "--output", required = true, paramLabel = "DIR", description = "Gets one subdirectory per table.")

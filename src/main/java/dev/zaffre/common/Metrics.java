@@ -9,8 +9,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** The metrics of one node. Components register theirs at construction, so each is exported from startup. */
 public final class Metrics {
@@ -23,6 +27,22 @@ public final class Metrics {
                 .help("CPU time that this process has used.")
                 .callback(callback -> callback.call(system.getProcessCpuTime() / 1e9))
                 .register(registry);
+        CounterWithCallback.builder()
+                .name("process_disk_read_bytes_total")
+                .help("Bytes that this process has read from storage devices, and not from the page cache.")
+                .callback(callback -> readDiskBytes().ifPresent(callback::call))
+                .register(registry);
+    }
+
+    /** Returns nothing on a kernel without I/O accounting. */
+    private static OptionalLong readDiskBytes() {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/self/io"))) {
+            return lines.filter(line -> line.startsWith("read_bytes: "))
+                    .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+                    .findFirst();
+        } catch (IOException _) {
+            return OptionalLong.empty();
+        }
     }
 
     /** Registers a counter; {@code name} ends with {@code _total}. */

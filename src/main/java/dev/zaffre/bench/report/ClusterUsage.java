@@ -20,6 +20,7 @@ public record ClusterUsage(
         Map<String, Double> cpuCoresByNode,
         double busiestNodeCpuCores,
         double medianNodeCpuCores,
+        double workerCpuCores,
         long networkBytes,
         Map<String, Double> cacheHitRates,
         Map<String, Double> counters,
@@ -51,6 +52,10 @@ public record ClusterUsage(
                 cpuCoresByNode,
                 cpuCores.max(),
                 cpuCores.p50(),
+                nodesByRole.getOrDefault("worker", List.of()).stream()
+                                .mapToDouble(node -> node.getOrDefault(CPU_COUNTER, 0.0))
+                                .sum()
+                        / seconds,
                 networkBytes,
                 computeHitRates(counters),
                 counters,

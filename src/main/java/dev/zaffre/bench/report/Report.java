@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import dev.zaffre.bench.check.Answer;
 import dev.zaffre.bench.check.AnswerSample;
 import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.data.Preset;
 import dev.zaffre.bench.load.Outcome;
 import dev.zaffre.bench.load.QueryRecord;
 import dev.zaffre.common.ErrorCode;
@@ -93,6 +94,13 @@ public record Report(
                 checkedAnswerCount + result.checkedCount(),
                 allWrongAnswers,
                 new AnswerSample(uncheckedAnswers.dataset(), List.of()));
+    }
+
+    /** Returns the worker cores that were busy for each {@link Preset#SHARE} of the dataset's sales. */
+    public double computeCoreRatio() {
+        return cluster.workerCpuCores()
+                * Preset.SHARE.getSaleCount()
+                / uncheckedAnswers.dataset().saleCount();
     }
 
     /** Returns whether no answer was wrong and no query failed. Refusals are normal under overload. */

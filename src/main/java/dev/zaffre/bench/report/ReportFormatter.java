@@ -33,6 +33,12 @@ public final class ReportFormatter {
             text.append(format(
                             "CPU cores: busiest node %.2f, median node %.2f%n",
                             cluster.busiestNodeCpuCores(), cluster.medianNodeCpuCores()))
+                    .append(format("Core ratio: %.2f worker cores for each 365M sales%n", report.computeCoreRatio()))
+                    .append(format(
+                            "Bytes read from disks: %s%n",
+                            Units.formatSize(cluster.counters()
+                                    .getOrDefault("process_disk_read_bytes_total", 0.0)
+                                    .longValue())))
                     .append(format("Bytes between nodes: %s%n", Units.formatSize(cluster.networkBytes())))
                     .append(format("Cache hit rates: %s%n", formatHitRates(cluster.cacheHitRates())))
                     .append("\nNodes, as median / max:\n")
