@@ -27,6 +27,7 @@ class QueryPlannerTest {
     @Test
     void cachedPlanIsReplacedWhenAKeyTurnsOutToBeUnique() {
         catalog.knowsUniqueKeys = false;
+planner.plan(JOIN);
         QueryPlan first = planner.plan(JOIN);
         assertThat(planner.plan(JOIN)).isSameAs(first);
         assertThat(describeShape(first).getFirst()).contains("INNER");
@@ -38,6 +39,7 @@ class QueryPlannerTest {
 
     @Test
     void cachedPlanIsDroppedWhenTheTablesChange() {
+ planner.plan(JOIN);
         planner.plan(JOIN);
 
         catalog.tables = catalog.tables.subList(0, 1);
@@ -48,6 +50,9 @@ class QueryPlannerTest {
     @Test
     void cacheEvictsTheLeastRecentlyUsedPlan() {
         QueryPlanner small = new QueryPlanner(catalog, new Configuration(Map.of("planner.cache_size", "2")));
+        small.plan("SELECT 1");
+        small.plan("SELECT 2");
+        small.plan("SELECT 3");
         QueryPlan first = small.plan("SELECT 1");
         QueryPlan second = small.plan("SELECT 2");
         small.plan("SELECT 1");
@@ -55,6 +60,27 @@ class QueryPlannerTest {
 
         assertThat(small.plan("SELECT 1")).isSameAs(first);
         assertThat(small.plan("SELECT 2")).isNotSameAs(second);
+    }
+
+    @Test
+    void aCachedTreeIsBoundToTheCurrentVersionOfItsTable() {
+        planner.plan("SELECT sale_id FROM sales");
+        catalog.tables = catalog.tables.stream()
+                .map(table -> new TableSchema(table.name(), "appended", table.columns(), 7, table.lookupKey()))
+                .toList();
+
+        assertThat(planner.plan("SELECT sale_id FROM sales").fragments().getFirst().getSource())
+                .hasFieldOrPropertyWithValue("tableVersion", "appended");
+    }
+
+    @Test
+    void queriesThatDifferInListsKeepTheirOwnMembersAndErrors() {
+        String template = "SELECT store_id IN (%s) FROM store GROUP BY store_id IN (%s)";
+        planner.plan(template.formatted("1, 2", "1, 2"));
+
+        assertThat(PlanPrinter.print(planner.plan(template.formatted("3, 5, 9", "3, 5, 9")))).contains("3, 5, 9");
+        assertThatThrownBy(() -> planner.plan(template.formatted("1, 2", "1, 3"))).hasMessageContaining("not being grouped");
+        assertThatThrownBy(() -> planner.plan("SELECT ROW(1) IN (2, 1)")).hasMessageContaining("compared with a row");
     }
 
     @Test

@@ -26,12 +26,14 @@ public final class ClassQueues {
     private static final long MIN_BACKOFF_MILLIS = 20;
 
     private final int minRunningCount;
+    private final int maxMultiplier;
     private final Duration maxWait;
     private final AdmissionQueue runs = new AdmissionQueue(RUN_PERMIT_TIMEOUT);
     private final AdmissionQueue retries = new AdmissionQueue(RETRY_PERMIT_TIMEOUT);
 
-    /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts. */
-    public ClassQueues(int minRunningCount, Duration maxWait) {
+    /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts, and a small one up to {@code maxMultiplier} times as many. */
+    public ClassQueues(int minRunningCount, int maxMultiplier, Duration maxWait) {
+ this.maxMultiplier = maxMultiplier;
         this.minRunningCount = minRunningCount;
         this.maxWait = maxWait;
         retries.setLimits(1, 1);
@@ -49,7 +51,7 @@ public final class ClassQueues {
     }
 
     public Permit requestPermit(QueryOwner owner, double cost, int workerCount) {
-        int limit = minRunningCount * (1 + LARGE_WORKER_COUNT / Math.max(1, workerCount));
+        int limit = minRunningCount * Math.min(maxMultiplier, 1 + LARGE_WORKER_COUNT / Math.max(1, workerCount));
         runs.setLimits(limit, 2 * limit);
         return runs.requestPermit(owner, cost);
     }

@@ -52,9 +52,10 @@ public final class QueryClassifier {
                 Math.max(Workload.SYSTEM.interactiveCpuNanos(), cpuNanos));
     }
 
-    /** Adds a plan, which has requested {@code permit}, to the load that later plans are compared with. */
+    /** Adds a plan, which has requested {@code permit}, to the load that later plans are compared with, unless it has to wait. */
     public void recordPlan(QueryOwner owner, long scannedRowCount, Permit permit) {
         if (scannedRowCount > 0
+ && permit.whenGranted().isDone()
                 && !owner.equals(QueryOwner.SYSTEM)
                 && owner.group().queryClass() != ResourceGroup.QueryClass.BATCH) {
             scannedRowCounts.recordCost(owner, scannedRowCount, permit.getConcurrentCount());

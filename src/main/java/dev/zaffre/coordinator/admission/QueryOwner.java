@@ -7,7 +7,7 @@ import dev.zaffre.common.Workload;
  * The keys by which resources are divided: first among users, then among a user's applications, then among the connections
  * of an application.
  *
- * @param application equal for statements that differ only in their literals
+ * @param application the shape of a statement that the user repeats with any literals, or 0 for an ad hoc statement
  */
 public record QueryOwner(String user, ResourceGroup group, int application, int connection) {
     /** The owner of work that all users share, such as the build of a table's image. */
@@ -30,7 +30,7 @@ public record QueryOwner(String user, ResourceGroup group, int application, int 
     /** Bounds the cost of {@link #hashStatement}, which runs on event loops. */
     private static final int MAX_HASHED_LENGTH = 4096;
 
-    /** Returns the {@code application} of a SQL text: a hash that ignores strings, numbers and the lengths of their lists. */
+    /** Returns the shape of a SQL text: a hash that ignores strings, numbers and the lengths of their lists. */
     public static int hashStatement(String sql) {
         int hash = 0;
         boolean isInString = false;

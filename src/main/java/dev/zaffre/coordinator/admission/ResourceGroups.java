@@ -13,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The parsed {@code access.resource_groups_file}. Thread-safe. */
-public final class ResourceGroups {
+final class ResourceGroups {
     private static final String USER_PATTERN = "(?:[\\w.@-]+\\*?|\\*)";
     private static final Pattern LINE =
             Pattern.compile("(?<name>[\\w.-]{1,64})\\s+(?<users>%1$s(?:,%1$s)*+)(?<properties>(?:\\s+\\w+=[^\\s=]+)*)"
@@ -32,14 +32,14 @@ public final class ResourceGroups {
 
     private final List<Rule> rules = new ArrayList<>();
 
-    public ResourceGroups(Configuration configuration) {
+    ResourceGroups(Configuration configuration) {
         configuration
                 .get(AccessSettings.RESOURCE_GROUPS_FILE)
                 .ifPresent(file -> LineFiles.parseLines(AccessSettings.RESOURCE_GROUPS_FILE, file, this::addGroup));
     }
 
     /** Returns the first group that lists {@code user}, or else one without limits. */
-    public ResourceGroup getGroup(String user) {
+    ResourceGroup getGroup(String user) {
         for (Rule rule : rules) {
             if (rule.matchesUser(user)) {
                 return rule.group();

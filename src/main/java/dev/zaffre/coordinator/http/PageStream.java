@@ -115,6 +115,10 @@ final class PageStream {
                 scheduleStep();
             }
         });
+        if (window == null && !channel.eventLoop().inEventLoop()) {
+ // Waiting keeps the writes of any number of such streams from queueing ahead of other connections' events.
+ channel.eventLoop().submit(this::limitSocketBuffer).awaitUninterruptibly();
+}
         return addUnsentChunk();
     }
 
@@ -125,7 +129,6 @@ final class PageStream {
         } else {
             reservation.close();
             body.closeCursor();
-            channel.eventLoop().execute(this::limitSocketBuffer);
         }
     }
 

@@ -15,7 +15,7 @@ final class PlanningScheduler implements AutoCloseable {
     static final int MAX_SHORT_LENGTH = 32 << 10;
 
     private static final long MAX_FAST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final int MAX_KNOWN_APPLICATION_COUNT = 10_000;
+    private static final int MAX_KNOWN_SHAPE_COUNT = 10_000;
     /** The SQL parser recurses once for each operator of a chain, which may have 10,000. */
     private static final long STACK_BYTES = 16 << 20;
 
@@ -23,24 +23,24 @@ final class PlanningScheduler implements AutoCloseable {
     private final FairExecutor slowExecutor;
     private final FairExecutor longExecutor = createExecutor("long", 1);
 
-    /** The length of each application's last statement, if that was planned quickly. */
-    private final Cache<Integer, Long> fastLengthsByApplication =
-            CacheBuilder.newBuilder().maximumSize(MAX_KNOWN_APPLICATION_COUNT).build();
+    /** The length of the last statement of each shape, if that was planned quickly. */
+    private final Cache<Integer, Long> fastLengthsByShape =
+            CacheBuilder.newBuilder().maximumSize(MAX_KNOWN_SHAPE_COUNT).build();
 
     PlanningScheduler(int cpuCount) {
         fastExecutor = createExecutor("fast", Math.clamp(cpuCount, 2, 16));
         slowExecutor = createExecutor("slow", Math.clamp(cpuCount / 2, 2, 8));
     }
 
-    /** Schedules {@code planning} of a statement of {@code length} characters. */
-    void schedulePlanning(QueryOwner owner, long length, Runnable planning) {
-        selectExecutor(owner, length).bindOwner(owner, length + 1.0).execute(() -> {
+    /** Schedules {@code planning} of a statement of {@code length} characters, whose {@link QueryOwner#hashStatement} is {@code shape}. */
+    void schedulePlanning(QueryOwner owner, int shape, long length, Runnable planning) {
+        selectExecutor(shape, length).bindOwner(owner, length + 1.0).execute(() -> {
             long startNanos = System.nanoTime();
             planning.run();
             if (System.nanoTime() - startNanos <= MAX_FAST_NANOS) {
-                fastLengthsByApplication.put(owner.application(), length);
+                fastLengthsByShape.put(shape, length);
             } else {
-                fastLengthsByApplication.invalidate(owner.application());
+                fastLengthsByShape.invalidate(shape);
             }
         });
     }
@@ -52,11 +52,11 @@ final class PlanningScheduler implements AutoCloseable {
         longExecutor.close();
     }
 
-    private FairExecutor selectExecutor(QueryOwner owner, long length) {
+    private FairExecutor selectExecutor(int shape, long length) {
         if (length > MAX_SHORT_LENGTH) {
             return longExecutor;
         }
-        Long fastLength = fastLengthsByApplication.getIfPresent(owner.application());
+        Long fastLength = fastLengthsByShape.getIfPresent(shape);
         return fastLength != null && length <= 2 * fastLength ? fastExecutor : slowExecutor;
     }
 

@@ -12,7 +12,7 @@ import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.ConcurrencyLimits;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 import dev.zaffre.coordinator.admission.QueryOwner;
-import dev.zaffre.coordinator.admission.ResourceGroups;
+import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.query.Query.Submission;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.plan.QueryPlan;
@@ -51,7 +51,7 @@ public final class QueryRegistry implements AutoCloseable {
     private final Spool spool;
     private final Duration idleTimeout;
     private final Duration timeout;
-    private final ResourceGroups groups;
+    private final QueryOwners owners;
     private final QueryQuotas quotas;
     private final ConcurrencyLimits concurrencyLimits;
     private final PlanningScheduler planningScheduler;
@@ -73,7 +73,7 @@ public final class QueryRegistry implements AutoCloseable {
         this.spool = spool;
         idleTimeout = configuration.get(QuerySettings.IDLE_TIMEOUT);
         timeout = configuration.get(QuerySettings.TIMEOUT);
-        groups = new ResourceGroups(configuration);
+        owners = new QueryOwners(configuration);
         quotas = new QueryQuotas(configuration, metrics);
         concurrencyLimits = new ConcurrencyLimits(configuration.get(SchedulingSettings.MAX_QUEUE_WAIT), timeout);
         planningScheduler = new PlanningScheduler(configuration.get(NodeSettings.CPU_COUNT));
@@ -113,7 +113,7 @@ public final class QueryRegistry implements AutoCloseable {
     }
 
     public QueryOwner createOwner(User user, int connection, String sql) {
-        return new QueryOwner(user.name(), groups.getGroup(user.name()), QueryOwner.hashStatement(sql), connection);
+        return owners.createOwner(user.name(), connection, sql);
     }
 
     /**
@@ -208,7 +208,7 @@ public final class QueryRegistry implements AutoCloseable {
                     owner,
                     length <= PlanningScheduler.MAX_SHORT_LENGTH,
                     SUBMISSION_HEAP_BYTES + statement.estimateHeapBytes());
-            planningScheduler.schedulePlanning(owner, length, () -> {
+            planningScheduler.schedulePlanning(owner, QueryOwner.hashStatement(statement.text()), length, () -> {
                 heap.close();
                 task.run();
             });

@@ -33,21 +33,21 @@ public final class SchedulingSettings {
 
     public static final Setting<Integer> RUNNING_SMALL_QUERIES = Setting.ofInteger(
             "coordinator.running_small_queries",
-            "Small queries that a coordinator runs at a time on more than 256 workers. With fewer, it is multiplied by 1 + 256 / workers.",
+            "Interactive queries that a coordinator runs at a time on more than 256 workers. With fewer, it is multiplied by 2.",
             1,
             100_000,
             _ -> 80);
 
     public static final Setting<Integer> RUNNING_LARGE_QUERIES = Setting.ofInteger(
             "coordinator.running_large_queries",
-            "Large queries that a coordinator runs at a time, scaled like coordinator.running_small_queries. More of them use idle worker CPU, and delay small queries.",
+            "Batch queries that a coordinator runs at a time, multiplied by 1 + 256 / workers, and at most by 16. More of them use idle worker CPU, and delay interactive queries.",
             1,
             100_000,
             _ -> 4);
 
     public static final Setting<Duration> MAX_QUEUE_WAIT = Setting.ofDuration(
             "coordinator.max_queue_wait",
-            "While a query has waited this long for its turn to run, new queries of its size class are BUSY.",
+            "While a query has waited this long to run, new queries of its class are BUSY, unless their user and application have fewer queries than its own.",
             "1m");
 
     public static final Setting<HedgingMode> HEDGING = Setting.ofEnum(

@@ -21,18 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one query share. */
 final class BindContext {
+    final ParsedQuery query;
     final RewrittenSql source;
     final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
 
-    private final Set<RelNode> repeatedNodes;
     private @Nullable LocalDateTime startTime;
 
     BindContext(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
         this.source = query.source();
-        this.repeatedNodes = query.repeatedNodes();
+        this.query = query;
         this.columns = columns;
         this.uniqueKeys = uniqueKeys;
     }
@@ -47,7 +47,7 @@ final class BindContext {
 
     /** Returns whether {@code node} has copies in the query that must give the same rows. */
     boolean isRepeated(RelNode node) {
-        return repeatedNodes.contains(node);
+        return query.repeatedNodes().contains(node);
     }
 
     boolean hasReadClock() {

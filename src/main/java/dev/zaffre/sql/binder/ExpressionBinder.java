@@ -287,13 +287,15 @@ final class ExpressionBinder {
     }
 
     private List<Expression> bindRow(RexNode node) {
-        return bindAll(hasName(node, "row") ? getOperands(node) : List.of(node));
+        return hasName(node, "row") ? bindAll(getOperands(node)) : List.of(bind(node));
     }
 
     private List<Expression> bindAll(List<RexNode> nodes) {
         List<Expression> values = new ArrayList<>();
         for (RexNode node : nodes) {
-            values.add(bind(node));
+            List<Literal> members = findOperation(node) instanceof Operation.Placeholder placeholder
+                    ? context.source.listsByLineNumber().get(placeholder.lineNumber()) : null;
+            values.addAll(members == null ? List.of(bind(node)) : members);
         }
         return values;
     }

@@ -75,7 +75,7 @@ public final class RelationBinder {
 
     private BoundRelation bindNode(RelNode node) {
         return switch (node) {
-            case LogicalTableScan scan -> bindScan(ParsedQuery.getTable(scan));
+            case LogicalTableScan scan -> bindScan(context.query.getTable(scan));
             case LogicalValues placeholder -> bindPlaceholder(placeholder);
             case LogicalFilter filter -> bindCondition(bindNode(filter.getInput()), filter.getCondition());
             case LogicalProject project -> bindProject(project);

@@ -1,5 +1,8 @@
 package dev.zaffre.sql.parser;
 
+import dev.zaffre.plan.Expression.Literal;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.BiMap;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.sql.parser.RewrittenSql.Line;
 import java.util.ArrayDeque;
@@ -50,6 +53,7 @@ final class DialectRewriter {
     /** Equal literals share the line number of the first, so that Calcite can match expressions with GROUP BY. */
     private final Map<Map.Entry<Token.Kind, String>, Integer> placeholders = new HashMap<>();
 
+    private final BiMap<Integer, List<Literal>> lists = HashBiMap.create();
     private final Deque<Group> groups = new ArrayDeque<>(List.of(new Group("")));
     private int index;
     private long parsingCost;
@@ -64,7 +68,7 @@ final class DialectRewriter {
         while (rewriter.index < tokens.size()) {
             rewriter.rewriteToken(tokens.get(rewriter.index++));
         }
-        return new RewrittenSql(rewriter.lines, rewriter.lineTokens, parameters);
+        return new RewrittenSql(rewriter.lines, rewriter.lineTokens, rewriter.lists, parameters);
     }
 
     private void rewriteToken(Token token) {
@@ -124,8 +128,12 @@ final class DialectRewriter {
     private void rewriteSymbol(Token token) {
         switch (token.text()) {
             case "(" -> {
+ boolean isSeparatedByIn = groups.getFirst().functionName.equals("position");
                 openGroup("", token);
                 emit("(", token);
+ if (peek(-2).is("in") && !isSeparatedByIn) {
+ rewriteLiteralList();
+}
             }
             case ")" -> {
                 closeGroup(token);
@@ -141,6 +149,23 @@ final class DialectRewriter {
                         .createError(ErrorCode.UNSUPPORTED, "The symbol '" + token.text() + "' is not supported");
             default -> throw token.createSyntaxError();
         }
+    }
+
+    /** Emits one placeholder for a list of literals, so that Calcite's work depends neither on their number nor on their values. */
+    private void rewriteLiteralList() {
+        int lastDistance = 0;
+        while (peek(lastDistance).isLiteral() && peek(lastDistance + 1).is(",")) {
+            lastDistance += 2;
+        }
+        if (!peek(lastDistance).isLiteral() || !peek(lastDistance + 1).is(")")) {
+            return;
+        }
+        List<Literal> members = new ArrayList<>();
+        for (int distance = 0; distance <= lastDistance; distance += 2) {
+            members.add(Literals.read(peek(distance)));
+        }
+        emit("'" + lists.inverse().computeIfAbsent(members, _ -> lines.size() + 1) + "'", peek(0));
+        index += lastDistance + 1;
     }
 
     private void rewriteWord(Token word) {

@@ -17,12 +17,14 @@ public final class Lexer {
     private static final List<String> LONG_SYMBOLS = List.of("::", "<=", ">=", "<>", "!=", "||");
 
     private final String sql;
+    private final Matcher numberMatcher;
     private int offset;
     private int questionMarkCount;
     private boolean hasNumberedParameter;
 
     private Lexer(String sql) {
         this.sql = sql;
+ numberMatcher = NUMBER.matcher(sql);
     }
 
     /** Returns the tokens of {@code sql} without comments and trailing semicolons. The last one is END. */
@@ -99,12 +101,16 @@ public final class Lexer {
             }
             return new Token(Token.Kind.WORD, getWord(start).toLowerCase(Locale.ROOT), start);
         }
+        if (first == ',') {
+ offset++;
+ return new Token(Token.Kind.SYMBOL, ",", start);
+}
         offset += LONG_SYMBOLS.stream().anyMatch(symbol -> sql.startsWith(symbol, offset)) ? 2 : 1;
         return new Token(Token.Kind.SYMBOL, getWord(start), start);
     }
 
     private Token readNumber(Position start) {
-        Matcher matcher = NUMBER.matcher(sql).region(offset, sql.length());
+        Matcher matcher = numberMatcher.region(offset, sql.length());
         offset = matcher.lookingAt() ? matcher.end() : offset + 1;
         if (isWordStart(peek(0)) || isDigit(peek(0))) {
             throw start.createError(ErrorCode.INVALID_SQL, "Invalid number '" + getWord(start) + peek(0) + "'");

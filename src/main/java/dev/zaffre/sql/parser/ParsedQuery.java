@@ -1,5 +1,6 @@
 package dev.zaffre.sql.parser;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.plan.TableSchema;
@@ -12,9 +13,10 @@ import org.apache.calcite.rel.RelRoot;
  *
  * @param repeatedNodes the nodes of the WITH queries that have several references, each of which is a copy
  */
-public record ParsedQuery(RelRoot root, Set<RelNode> repeatedNodes, List<String> columnNames, RewrittenSql source) {
-    /** Returns the table that {@code scan} reads. Its fields are the table's columns. */
-    public static TableSchema getTable(RelNode scan) {
-        return requireNonNull(scan.getTable()).unwrapOrThrow(QueryParser.CatalogTable.class).schema;
+public record ParsedQuery(RelRoot root, Set<RelNode> repeatedNodes, List<String> columnNames, RewrittenSql source, Map<String, TableSchema> tablesByName) {
+    /** Returns the current version of the table that {@code scan} reads. Its fields are the table's columns. */
+    public TableSchema getTable(RelNode scan) {
+ TableSchema parsedTable = requireNonNull(scan.getTable()).unwrapOrThrow(QueryParser.CatalogTable.class).schema;
+ return requireNonNull(tablesByName.get(parsedTable.name()));
     }
 }

@@ -1,5 +1,10 @@
 package dev.zaffre.sql.parser;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
@@ -60,17 +65,35 @@ public final class QueryParser {
         }
     }
 
+    /** All that parsing reads of a table. */
+    private record TableNames(String name, List<String> columnNames, @Nullable String failure) {}
+
     /** The result of Calcite, which binders only read. */
     private record Tree(RelRoot root, Set<RelNode> repeatedNodes, List<String> columnNames) {}
 
     /** Calcite takes most of the planning time, and queries that differ only in literals share its result. */
-    private final LruCache<List<RewrittenSql.Line>, Tree> trees = new LruCache<>(CACHED_TREE_COUNT);
+    private final Cache<List<RewrittenSql.Line>, Tree> trees;
 
     private final CalciteSchema rootSchema = CalciteSchema.createRootSchema(false, false);
 
+    private final List<TableNames> names;
+private final Map<String, TableSchema> tablesByName = new HashMap<>();
+
     public QueryParser(List<TableSchema> tables) {
+        this(tables, CacheBuilder.newBuilder().maximumSize(CACHED_TREE_COUNT).softValues().build());
+    }
+
+    private QueryParser(List<TableSchema> tables, Cache<List<RewrittenSql.Line>, Tree> trees) {
+        this.trees = trees;
+        tables.forEach(table -> tablesByName.put(table.name(), table));
+ names = listNames(tables);
         CalciteSchema schema = rootSchema.add(SCHEMA_NAME, new AbstractSchema());
         tables.forEach(table -> schema.add(table.name(), new CatalogTable(table)));
+    }
+
+    /** Returns a parser for {@code tables}, which keeps the cached trees if only versions and statistics have changed. */
+    public QueryParser withTables(List<TableSchema> tables) {
+        return names.equals(listNames(tables)) ? new QueryParser(tables, trees) : new QueryParser(tables);
     }
 
     /** Throws DATA_CORRUPT if the files of {@code table} could not be imported. */
@@ -84,14 +107,20 @@ public final class QueryParser {
     /** Returns the query that {@code tokens} spell, or throws INVALID_SQL or UNSUPPORTED. */
     public ParsedQuery parse(List<Token> tokens, Parameters parameters) {
         RewrittenSql source = DialectRewriter.rewrite(Desugarer.desugar(tokens), parameters);
-        Tree tree = trees.find(source.lines());
+        Tree tree = trees.getIfPresent(source.lines());
         if (tree == null) {
             tree = convert(source);
             if (source.lines().size() <= MAX_CACHED_LINE_COUNT) {
                 trees.put(source.lines(), tree);
             }
         }
-        return new ParsedQuery(tree.root(), tree.repeatedNodes(), tree.columnNames(), source);
+        return new ParsedQuery(tree.root(), tree.repeatedNodes(), tree.columnNames(), source, tablesByName);
+    }
+
+    private static List<TableNames> listNames(List<TableSchema> tables) {
+        return tables.stream()
+                .map(table -> new TableNames(table.name(), table.columns().stream().map(TableColumn::name).toList(), table.failure()))
+                .toList();
     }
 
     private Tree convert(RewrittenSql source) {

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.parser;
 
+import dev.zaffre.common.ErrorCode;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.plan.Expression.Literal;
@@ -15,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * literals are placeholders, so queries that differ only in those have equal {@code lines}.
  *
  * @param tokens the original of each line
+ * @param listsByLineNumber the members of each list of literals after IN, for which one placeholder stands
  */
-public record RewrittenSql(List<Line> lines, List<Token> tokens, Parameters parameters) {
+public record RewrittenSql(List<Line> lines, List<Token> tokens, Map<Integer, List<Literal>> listsByLineNumber, Parameters parameters) {
     /** One line; {@code castTarget} is present on the subscript that stands for a cast. */
     public record Line(String text, @Nullable TypeName castTarget) {}
 
@@ -28,6 +31,9 @@ public record RewrittenSql(List<Line> lines, List<Token> tokens, Parameters para
     /** Returns the value of the placeholder at {@code lineNumber}. */
     public Literal readLiteral(int lineNumber) {
         Token token = getToken(lineNumber);
+        if (listsByLineNumber.containsKey(lineNumber)) {
+            throw token.position().createError(ErrorCode.INVALID_SQL, "A list of single values cannot be compared with a row");
+        }
         return token.kind() == Token.Kind.PARAMETER ? parameters.getValue(token) : Literals.read(token);
     }
 

@@ -29,6 +29,10 @@ public record Token(Kind kind, String text, Position position) {
         return Arrays.asList(candidates).contains(text) && is(text);
     }
 
+    public boolean isLiteral() {
+ return kind == Kind.NUMBER || kind == Kind.STRING || kind == Kind.BINARY_STRING;
+}
+
     public boolean isName() {
         return kind == Kind.WORD || kind == Kind.QUOTED_NAME;
     }
