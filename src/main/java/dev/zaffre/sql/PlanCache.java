@@ -1,9 +1,9 @@
 package dev.zaffre.sql;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.zaffre.plan.QueryPlan;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /** The most recently used plans for one list of tables, by SQL text and parameter values. Thread-safe. */
@@ -18,7 +18,8 @@ final class PlanCache {
     private final AtomicIntegerArray recentHashes = new AtomicIntegerArray(RECENT_HASH_COUNT);
 
     PlanCache(int capacity) {
-        this.entries = CacheBuilder.newBuilder().maximumSize(capacity).softValues().build();
+        this.entries =
+                CacheBuilder.newBuilder().maximumSize(capacity).softValues().build();
     }
 
     /** Returns the plan of {@code statement}, unless an answer of the catalog that it relied on has changed. */

@@ -133,8 +133,10 @@ public final class QueryPlanner {
         List<TableSchema> tables = catalog.listTables();
         Generation generation = latestGeneration;
         if (generation == null || generation.tables() != tables) {
-QueryParser parser = generation == null ? new QueryParser(tables) : generation.parser().withTables(tables);
- generation = new Generation(tables, parser, new PlanCache(cacheSize));
+            QueryParser parser = generation == null
+                    ? new QueryParser(tables)
+                    : generation.parser().withTables(tables);
+            generation = new Generation(tables, parser, new PlanCache(cacheSize));
             latestGeneration = generation;
         }
         return generation;

@@ -27,7 +27,7 @@ class QueryPlannerTest {
     @Test
     void cachedPlanIsReplacedWhenAKeyTurnsOutToBeUnique() {
         catalog.knowsUniqueKeys = false;
-planner.plan(JOIN);
+        planner.plan(JOIN);
         QueryPlan first = planner.plan(JOIN);
         assertThat(planner.plan(JOIN)).isSameAs(first);
         assertThat(describeShape(first).getFirst()).contains("INNER");
@@ -39,7 +39,7 @@ planner.plan(JOIN);
 
     @Test
     void cachedPlanIsDroppedWhenTheTablesChange() {
- planner.plan(JOIN);
+        planner.plan(JOIN);
         planner.plan(JOIN);
 
         catalog.tables = catalog.tables.subList(0, 1);
@@ -69,7 +69,10 @@ planner.plan(JOIN);
                 .map(table -> new TableSchema(table.name(), "appended", table.columns(), 7, table.lookupKey()))
                 .toList();
 
-        assertThat(planner.plan("SELECT sale_id FROM sales").fragments().getFirst().getSource())
+        assertThat(planner.plan("SELECT sale_id FROM sales")
+                        .fragments()
+                        .getFirst()
+                        .getSource())
                 .hasFieldOrPropertyWithValue("tableVersion", "appended");
     }
 
@@ -78,8 +81,10 @@ planner.plan(JOIN);
         String template = "SELECT store_id IN (%s) FROM store GROUP BY store_id IN (%s)";
         planner.plan(template.formatted("1, 2", "1, 2"));
 
-        assertThat(PlanPrinter.print(planner.plan(template.formatted("3, 5, 9", "3, 5, 9")))).contains("3, 5, 9");
-        assertThatThrownBy(() -> planner.plan(template.formatted("1, 2", "1, 3"))).hasMessageContaining("not being grouped");
+        assertThat(PlanPrinter.print(planner.plan(template.formatted("3, 5, 9", "3, 5, 9"))))
+                .contains("3, 5, 9");
+        assertThatThrownBy(() -> planner.plan(template.formatted("1, 2", "1, 3")))
+                .hasMessageContaining("not being grouped");
         assertThatThrownBy(() -> planner.plan("SELECT ROW(1) IN (2, 1)")).hasMessageContaining("compared with a row");
     }
 

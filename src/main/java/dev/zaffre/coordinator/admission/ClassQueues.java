@@ -33,7 +33,7 @@ public final class ClassQueues {
 
     /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts, and a small one up to {@code maxMultiplier} times as many. */
     public ClassQueues(int minRunningCount, int maxMultiplier, Duration maxWait) {
- this.maxMultiplier = maxMultiplier;
+        this.maxMultiplier = maxMultiplier;
         this.minRunningCount = minRunningCount;
         this.maxWait = maxWait;
         retries.setLimits(1, 1);

@@ -52,10 +52,9 @@ public final class QueryClassifier {
                 Math.max(Workload.SYSTEM.interactiveCpuNanos(), cpuNanos));
     }
 
-    /** Adds a plan, which has requested {@code permit}, to the load that later plans are compared with, unless it has to wait. */
+    /** Adds a plan, which has requested {@code permit}, to the load that later plans are compared with. */
     public void recordPlan(QueryOwner owner, long scannedRowCount, Permit permit) {
         if (scannedRowCount > 0
- && permit.whenGranted().isDone()
                 && !owner.equals(QueryOwner.SYSTEM)
                 && owner.group().queryClass() != ResourceGroup.QueryClass.BATCH) {
             scannedRowCounts.recordCost(owner, scannedRowCount, permit.getConcurrentCount());

@@ -15,8 +15,10 @@ public final class QueryOwners {
     private record UserShape(String user, int shape) {}
 
     private final ResourceGroups groups;
-    private final Set<UserShape> knownShapes = Collections.newSetFromMap(
-            CacheBuilder.newBuilder().maximumSize(MAX_KNOWN_SHAPE_COUNT).<UserShape, Boolean>build().asMap());
+    private final Set<UserShape> knownShapes = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .maximumSize(MAX_KNOWN_SHAPE_COUNT)
+            .<UserShape, Boolean>build()
+            .asMap());
 
     public QueryOwners(Configuration configuration) {
         groups = new ResourceGroups(configuration);

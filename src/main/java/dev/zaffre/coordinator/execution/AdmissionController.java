@@ -22,8 +22,10 @@ final class AdmissionController {
     AdmissionController(Configuration configuration, MemoryShortage memoryShortage) {
         this.memoryShortage = memoryShortage;
         Duration maxWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
-        interactiveQueues = new ClassQueues(configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES), /* maxMultiplier= */ 2, maxWait);
-        batchQueues = new ClassQueues(configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES), /* maxMultiplier= */ 16, maxWait);
+        interactiveQueues = new ClassQueues(
+                configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES), /* maxMultiplier= */ 2, maxWait);
+        batchQueues = new ClassQueues(
+                configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES), /* maxMultiplier= */ 16, maxWait);
     }
 
     PlanAdmission admitPlan(QueryPlan plan, TableSnapshot tables, QueryOwner owner, int workerCount) {

@@ -116,9 +116,9 @@ final class PageStream {
             }
         });
         if (window == null && !channel.eventLoop().inEventLoop()) {
- // Waiting keeps the writes of any number of such streams from queueing ahead of other connections' events.
- channel.eventLoop().submit(this::limitSocketBuffer).awaitUninterruptibly();
-}
+            // Waiting keeps the writes of any number of such streams from queueing ahead of other connections' events.
+            channel.eventLoop().submit(this::limitSocketBuffer).awaitUninterruptibly();
+        }
         return addUnsentChunk();
     }
 

@@ -294,7 +294,8 @@ final class ExpressionBinder {
         List<Expression> values = new ArrayList<>();
         for (RexNode node : nodes) {
             List<Literal> members = findOperation(node) instanceof Operation.Placeholder placeholder
-                    ? context.source.listsByLineNumber().get(placeholder.lineNumber()) : null;
+                    ? context.source.listsByLineNumber().get(placeholder.lineNumber())
+                    : null;
             values.addAll(members == null ? List.of(bind(node)) : members);
         }
         return values;

@@ -45,10 +45,10 @@ final class Desugarer {
     static List<Token> desugar(List<Token> tokens) {
         Desugarer desugarer = new Desugarer(tokens);
         for (int index = 0; index < desugarer.tokens.size(); index++) {
-Token token = desugarer.get(index);
- if (!token.isLiteral() && !token.is(",")) {
- desugarer.rewriteAt(index);
-}
+            Token token = desugarer.get(index);
+            if (!token.isLiteral() && !token.is(",")) {
+                desugarer.rewriteAt(index);
+            }
         }
         return desugarer.tokens;
     }

@@ -1,9 +1,9 @@
 package dev.zaffre.sql.parser;
 
-import dev.zaffre.plan.Expression.Literal;
-import com.google.common.collect.HashBiMap;
 import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.parser.RewrittenSql.Line;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -128,12 +128,12 @@ final class DialectRewriter {
     private void rewriteSymbol(Token token) {
         switch (token.text()) {
             case "(" -> {
- boolean isSeparatedByIn = groups.getFirst().functionName.equals("position");
+                boolean isSeparatedByIn = groups.getFirst().functionName.equals("position");
                 openGroup("", token);
                 emit("(", token);
- if (peek(-2).is("in") && !isSeparatedByIn) {
- rewriteLiteralList();
-}
+                if (peek(-2).is("in") && !isSeparatedByIn) {
+                    rewriteLiteralList();
+                }
             }
             case ")" -> {
                 closeGroup(token);

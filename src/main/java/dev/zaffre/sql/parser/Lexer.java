@@ -24,7 +24,7 @@ public final class Lexer {
 
     private Lexer(String sql) {
         this.sql = sql;
- numberMatcher = NUMBER.matcher(sql);
+        numberMatcher = NUMBER.matcher(sql);
     }
 
     /** Returns the tokens of {@code sql} without comments and trailing semicolons. The last one is END. */
@@ -102,9 +102,9 @@ public final class Lexer {
             return new Token(Token.Kind.WORD, getWord(start).toLowerCase(Locale.ROOT), start);
         }
         if (first == ',') {
- offset++;
- return new Token(Token.Kind.SYMBOL, ",", start);
-}
+            offset++;
+            return new Token(Token.Kind.SYMBOL, ",", start);
+        }
         offset += LONG_SYMBOLS.stream().anyMatch(symbol -> sql.startsWith(symbol, offset)) ? 2 : 1;
         return new Token(Token.Kind.SYMBOL, getWord(start), start);
     }

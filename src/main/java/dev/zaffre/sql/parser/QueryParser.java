@@ -1,18 +1,17 @@
 package dev.zaffre.sql.parser;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
@@ -33,6 +32,7 @@ import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.validate.SqlValidator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses, validates and converts queries over one list of tables with Calcite, which resolves names, stars, scopes and
@@ -66,7 +66,8 @@ public final class QueryParser {
     }
 
     /** All that parsing reads of a table. */
-    private record TableNames(String name, List<String> columnNames, @Nullable String failure) {}
+    private record TableNames(
+            String name, List<String> columnNames, @Nullable String failure) {}
 
     /** The result of Calcite, which binders only read. */
     private record Tree(RelRoot root, Set<RelNode> repeatedNodes, List<String> columnNames) {}
@@ -77,16 +78,21 @@ public final class QueryParser {
     private final CalciteSchema rootSchema = CalciteSchema.createRootSchema(false, false);
 
     private final List<TableNames> names;
-private final Map<String, TableSchema> tablesByName = new HashMap<>();
+    private final Map<String, TableSchema> tablesByName = new HashMap<>();
 
     public QueryParser(List<TableSchema> tables) {
-        this(tables, CacheBuilder.newBuilder().maximumSize(CACHED_TREE_COUNT).softValues().build());
+        this(
+                tables,
+                CacheBuilder.newBuilder()
+                        .maximumSize(CACHED_TREE_COUNT)
+                        .softValues()
+                        .build());
     }
 
     private QueryParser(List<TableSchema> tables, Cache<List<RewrittenSql.Line>, Tree> trees) {
         this.trees = trees;
         tables.forEach(table -> tablesByName.put(table.name(), table));
- names = listNames(tables);
+        names = listNames(tables);
         CalciteSchema schema = rootSchema.add(SCHEMA_NAME, new AbstractSchema());
         tables.forEach(table -> schema.add(table.name(), new CatalogTable(table)));
     }
@@ -119,7 +125,10 @@ private final Map<String, TableSchema> tablesByName = new HashMap<>();
 
     private static List<TableNames> listNames(List<TableSchema> tables) {
         return tables.stream()
-                .map(table -> new TableNames(table.name(), table.columns().stream().map(TableColumn::name).toList(), table.failure()))
+                .map(table -> new TableNames(
+                        table.name(),
+                        table.columns().stream().map(TableColumn::name).toList(),
+                        table.failure()))
                 .toList();
     }
 

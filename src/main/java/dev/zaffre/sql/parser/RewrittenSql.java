@@ -1,11 +1,11 @@
 package dev.zaffre.sql.parser;
 
-import dev.zaffre.common.ErrorCode;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression.Literal;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param tokens the original of each line
  * @param listsByLineNumber the members of each list of literals after IN, for which one placeholder stands
  */
-public record RewrittenSql(List<Line> lines, List<Token> tokens, Map<Integer, List<Literal>> listsByLineNumber, Parameters parameters) {
+public record RewrittenSql(
+        List<Line> lines, List<Token> tokens, Map<Integer, List<Literal>> listsByLineNumber, Parameters parameters) {
     /** One line; {@code castTarget} is present on the subscript that stands for a cast. */
     public record Line(String text, @Nullable TypeName castTarget) {}
 
@@ -32,7 +33,8 @@ public record RewrittenSql(List<Line> lines, List<Token> tokens, Map<Integer, Li
     public Literal readLiteral(int lineNumber) {
         Token token = getToken(lineNumber);
         if (listsByLineNumber.containsKey(lineNumber)) {
-            throw token.position().createError(ErrorCode.INVALID_SQL, "A list of single values cannot be compared with a row");
+            throw token.position()
+                    .createError(ErrorCode.INVALID_SQL, "A list of single values cannot be compared with a row");
         }
         return token.kind() == Token.Kind.PARAMETER ? parameters.getValue(token) : Literals.read(token);
     }

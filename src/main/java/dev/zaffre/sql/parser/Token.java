@@ -30,8 +30,8 @@ public record Token(Kind kind, String text, Position position) {
     }
 
     public boolean isLiteral() {
- return kind == Kind.NUMBER || kind == Kind.STRING || kind == Kind.BINARY_STRING;
-}
+        return kind == Kind.NUMBER || kind == Kind.STRING || kind == Kind.BINARY_STRING;
+    }
 
     public boolean isName() {
         return kind == Kind.WORD || kind == Kind.QUOTED_NAME;
