@@ -3,6 +3,7 @@ package dev.zaffre.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.Configuration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,5 +26,14 @@ class StatementDescriptionTest {
             """)
     void aParameterHasTheTypeOfItsContext(String sql, String expectedTypes) {
         assertThat(PLANNER.describe(sql).parameterTypes()).hasToString(expectedTypes);
+    }
+
+    @Test
+    void parameterThatIsCastToUuidIsText() {
+        assertThat(new QueryPlanner(new RetailCatalog(), Configuration.DEFAULTS)
+                        .describe("SELECT ?::uuid = ?")
+                        .parameterTypes())
+                .extracting(parameter -> parameter.type().toString())
+                .containsExactly("VARCHAR", "VARBINARY");
     }
 }
