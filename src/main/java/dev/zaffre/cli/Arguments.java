@@ -1,11 +1,13 @@
 package dev.zaffre.cli;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 
@@ -34,6 +36,10 @@ final class Arguments {
         if (value < 1) {
             throw createError(option + " must be positive, but is " + value);
         }
+    }
+
+    static List<String> splitNames(String commaSeparatedNames) {
+        return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(commaSeparatedNames);
     }
 
     static ZaffreException createError(String message) {

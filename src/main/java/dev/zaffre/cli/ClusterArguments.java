@@ -47,6 +47,12 @@ final class ClusterArguments {
             description = "A table that the simulator serves.")
     List<String> lookupTables = new ArrayList<>();
 
+    @Option(
+            names = "--cluster-by",
+            paramLabel = "TABLE:COLUMN,...",
+            description = "Sort the rows of each file of a table by these columns.")
+    List<String> clusteringKeys = new ArrayList<>();
+
     @Option(names = "--lookup-shards", paramLabel = "N", description = "Simulator processes.")
     int lookupShardCount = 1;
 
@@ -84,10 +90,23 @@ final class ClusterArguments {
                 firstPort,
                 lookupTables,
                 lookupShardCount,
+                parseClusteringKeys(),
                 resolveFiles(settings.parseConfiguration().values()),
                 serverCpus,
                 simulatorCpus,
                 requireNonNullElse(System.getenv("ZAFFRE_JAVA_OPTIONS"), ""));
+    }
+
+    private Map<String, List<String>> parseClusteringKeys() {
+        Map<String, List<String>> keys = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (String key : clusteringKeys) {
+            String[] parts = key.split(":", 2);
+            if (parts.length < 2 || keys.put(parts[0], Arguments.splitNames(parts[1])) != null) {
+                throw Arguments.createError(
+                        "Invalid --cluster-by '" + key + "': expected TABLE:COLUMN,... once for a table");
+            }
+        }
+        return keys;
     }
 
     /** The nodes and later commands run in other working directories. */

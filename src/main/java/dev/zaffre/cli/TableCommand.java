@@ -4,6 +4,9 @@ import dev.zaffre.common.TextTable;
 import dev.zaffre.common.Units;
 import dev.zaffre.storage.TableAdministration;
 import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.TableAdministration.Deletion;
+import dev.zaffre.storage.TableAdministration.RowCounts;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
@@ -48,13 +51,26 @@ final class TableCommand {
         @Nullable
         Integer replicaCount;
 
+        @Option(
+                names = "--cluster-by",
+                paramLabel = "COLUMN,...",
+                description = "Sort the rows of each file by these columns; '' for none. Default: as the table is now.")
+        @Nullable
+        String clusteringKey;
+
         TableChange createChange(Action action) {
+            return new TableChange(action, tableName, createSource());
+        }
+
+        Source createSource() {
             if (replicaCount != null) {
                 Arguments.requirePositive("--replicas", replicaCount);
             }
-            Source source = new Source(
-                    directory.toAbsolutePath().toString(), isOnWorkers, replicaCount == null ? 0 : replicaCount);
-            return new TableChange(action, tableName, source);
+            return new Source(
+                    directory.toAbsolutePath().toString(),
+                    isOnWorkers,
+                    replicaCount == null ? 0 : replicaCount,
+                    clusteringKey == null ? null : Arguments.splitNames(clusteringKey));
         }
     }
 
@@ -73,6 +89,52 @@ final class TableCommand {
         changeTable(version.createChange(Action.REPLACE), writer);
     }
 
+    @Command(name = "append", description = "Add files to a table atomically. A repeat changes nothing.")
+    void appendRows(
+            @Mixin NewVersion files,
+            @Option(
+                            names = "--replace-where",
+                            paramLabel = "PREDICATE",
+                            description =
+                                    "In the same change, first remove the rows for which this SQL condition is true.")
+                    @Nullable
+                    String predicate,
+            @Option(
+                            names = "--request-id",
+                            paramLabel = "ID",
+                            description =
+                                    "Identifies a repeat. Default: the names and contents of the files, and the predicate.")
+                    @Nullable
+                    String requestId,
+            @Mixin WriterOption writer)
+            throws IOException {
+        Append request = new Append(files.tableName, files.createSource(), predicate, requestId);
+        RowCounts counts = writer.call(TableAdministration.APPEND_ROWS, request, WriterOption.CHANGE_TIMEOUT);
+        if (counts.isRepeat()) {
+            System.out.println("Nothing changed: this request was already appended to " + files.tableName + ".");
+            return;
+        }
+        if (predicate != null) {
+            printDeletion(counts, files.tableName);
+        }
+        System.out.println("Appended " + formatRowCount(counts.appendedRowCount()) + " to " + files.tableName + ".");
+    }
+
+    @Command(name = "delete", description = "Remove rows from a table atomically.")
+    void deleteRows(
+            @Parameters(paramLabel = "NAME", description = "The table.") String name,
+            @Option(
+                            names = "--where",
+                            required = true,
+                            paramLabel = "PREDICATE",
+                            description = "The SQL condition that is true for the rows to remove.")
+                    String predicate,
+            @Mixin WriterOption writer)
+            throws IOException {
+        Deletion request = new Deletion(name, predicate);
+        printDeletion(writer.call(TableAdministration.DELETE_ROWS, request, WriterOption.CHANGE_TIMEOUT), name);
+    }
+
     @Command(name = "drop", description = "Remove a table. Its files are deleted when no query uses them.")
     void dropTable(@Parameters(paramLabel = "NAME", description = "The table.") String name, @Mixin WriterOption writer)
             throws IOException {
@@ -81,6 +143,14 @@ final class TableCommand {
 
     private static void changeTable(TableChange change, WriterOption writer) throws IOException {
         printTables(writer.call(TableAdministration.CHANGE_TABLE, change, WriterOption.CHANGE_TIMEOUT));
+    }
+
+    private static void printDeletion(RowCounts counts, String tableName) {
+        System.out.println("Deleted " + formatRowCount(counts.deletedRowCount()) + " from " + tableName + ".");
+    }
+
+    private static String formatRowCount(long rowCount) {
+        return rowCount + (rowCount == 1 ? " row" : " rows");
     }
 
     private static void printTables(TableList list) {

@@ -1,24 +1,20 @@
 package dev.zaffre.storage;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Hashing;
-import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
-import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.MergedSchema;
 import dev.zaffre.storage.manifest.StatisticsUnion;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates a column's distinct count from a few splits, as the larger of the first-order jackknife, which is too low
@@ -46,31 +42,10 @@ final class ColumnEstimator {
             }
         }
         int averageSize = (int) Math.ceilDiv(estimator.sampledByteCount, Math.max(1, estimator.sampledRowCount));
-        return createColumn(column, entries, estimator.estimateDistinctCount(table.getRowCount()), averageSize);
-    }
-
-    /** Returns {@code column} with the bounds of all {@code entries}, unless it has strings, and no more values than fit. */
-    static TableColumn createColumn(Column column, List<Manifest.Entry> entries, long distinctCount, int averageSize) {
-        Type type = column.type();
-        ChunkStatistics union = StatisticsUnion.compute(
-                type,
-                entries.stream()
-                        .map(entry -> requireNonNull(entry.statistics().get(column.name())))
-                        .toList());
-        Literal minimum = createBound(type, union.minimum());
-        Literal maximum = createBound(type, union.maximum());
-        long boundedCount = Math.min(distinctCount, countValuesBetween(minimum, maximum));
-        return new TableColumn(column.name(), type, boundedCount, averageSize, minimum, maximum);
-    }
-
-    /** Returns the most distinct values that a column with these bounds can have. */
-    private static long countValuesBetween(@Nullable Literal minimum, @Nullable Literal maximum) {
-        if (minimum == null || maximum == null || minimum.type().getLayout() != Layout.LONG) {
-            return Long.MAX_VALUE;
-        }
-        double first = (double) JavaValues.toLong(minimum.type(), requireNonNull(minimum.getValue()));
-        double last = (double) JavaValues.toLong(maximum.type(), requireNonNull(maximum.getValue()));
-        return (long) Math.max(1, last - first + 1);
+        ChunkStatistics union =
+                StatisticsUnion.computeColumn(column, Lists.transform(entries, Manifest.Entry::statistics));
+        return MergedSchema.createColumn(
+                column, union, estimator.estimateDistinctCount(table.getRowCount()), averageSize);
     }
 
     private void addSplit(Vector vector, int rowCount) {
@@ -104,9 +79,5 @@ final class ColumnEstimator {
         double jackknife = distinctCount / (1 - (1 - sampledFraction) * singletonCount / hashes.length);
         double guaranteedError = distinctCount - singletonCount + singletonCount / Math.sqrt(sampledFraction);
         return Math.min(rowCount, Math.round(Math.max(jackknife, guaranteedError)));
-    }
-
-    private static @Nullable Literal createBound(Type type, @Nullable String text) {
-        return text == null || type.getLayout() == Layout.STRING ? null : new Literal(type, text);
     }
 }

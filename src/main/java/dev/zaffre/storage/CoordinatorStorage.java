@@ -61,6 +61,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     private final Duration restoreDelay;
     private final CatalogStore store;
     private final TablePins pins;
+    private final TableChanges tableChanges;
     private final CatalogPublisher publisher;
     private final CatalogRecovery recovery;
     private final AtomicLong preparationCount = new AtomicLong();
@@ -90,7 +91,11 @@ public final class CoordinatorStorage implements AutoCloseable {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION, "Cannot use the directory " + options.directory() + ": " + e, e);
         }
+        tableChanges = new TableChanges(transport.getAddress(), directory, pins, holdings, this::beginChange);
         registerHandlers(transport, directory);
+        executor.execute(() -> tableChanges
+                .getMaintenance()
+                .runRounds(configuration.get(StorageSettings.COMPACTION_INTERVAL), () -> isWriter));
         long timeoutNanos = configuration.get(StorageSettings.RECOVERY_TIMEOUT).toNanos();
         ready = recovery.whenConfirmed().completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS);
         ready.thenRun(this::requestReports);
@@ -180,12 +185,9 @@ public final class CoordinatorStorage implements AutoCloseable {
         });
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
         WorkerCalls workerCalls = new WorkerCalls(holdings);
-        TableWriter tables = new TableWriter(transport.getAddress(), directory, pins, holdings, workerCalls);
+
         PlacementWriter placement = new PlacementWriter(pins, holdings, workerCalls);
-        handlers.register(TableAdministration.CHANGE_TABLE, (_, request) -> {
-            changeCatalog(change -> tables.applyChange(request, change));
-            return listTables();
-        });
+        tableChanges.registerHandlers(handlers, this::listTables);
         handlers.register(
                 WorkerAdministration.ADD_WORKER,
                 (_, request) -> changeCatalog(change -> placement.addWorker(request.workerId(), change)));
@@ -258,6 +260,12 @@ public final class CoordinatorStorage implements AutoCloseable {
     }
 
     private <T> T changeCatalog(ChangeAction<T> action) throws IOException {
+        try (CatalogChange change = beginChange()) {
+            return action.runChange(change);
+        }
+    }
+
+    private CatalogChange beginChange() {
         if (!isWriter) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
@@ -270,9 +278,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                     "Tables and workers cannot change until a majority of the workers have confirmed the catalog; "
                             + holdings.listWorkers().size() + " are connected");
         }
-        try (CatalogChange change = publisher.beginChange()) {
-            return action.runChange(change);
-        }
+        return publisher.beginChange();
     }
 
     private TableList listTables() {
@@ -293,7 +299,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 entries.stream()
                         .mapToInt(entry -> getHolders(entry.fileId()).size())
                         .min()
-                        .orElse(0),
+                        .orElse(manifest.schema().failure() == null ? manifest.replicaCount() : 0),
                 manifest.schema().failure());
     }
 

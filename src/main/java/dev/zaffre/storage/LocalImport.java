@@ -13,6 +13,7 @@ import dev.zaffre.storage.manifest.ContentHash;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestCodec;
+import dev.zaffre.storage.manifest.SchemaMerger;
 import dev.zaffre.storage.manifest.StagingDirectory;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.File;
@@ -54,6 +55,7 @@ public final class LocalImport {
     private final Map<String, StorageDirectory> workers = new TreeMap<>();
     private final List<StorageDirectory> coordinators = new ArrayList<>();
     private final List<StorageDirectory> nodes = new ArrayList<>();
+    private final Map<String, List<String>> clusteringKeys = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final int replicaCount;
     private final Map<String, byte[]> newBlobs = new ConcurrentHashMap<>();
 
@@ -66,6 +68,12 @@ public final class LocalImport {
         this.replicaCount = replicaCount;
     }
 
+    /** Sets the clustering keys, by table name. Another key imports a table again, as another source does. */
+    public LocalImport setClusteringKeys(Map<String, List<String>> keys) {
+        clusteringKeys.putAll(keys);
+        return this;
+    }
+
     /**
      * Imports each subdirectory and each Parquet file of {@code dataDirectory} as a table. Returns a warning for each table
      * whose source could not be read. Unless it has a stored version, queries on such a table fail with DATA_CORRUPT.
@@ -76,6 +84,13 @@ public final class LocalImport {
         Set<String> names = new TreeSet<>(
                 Sets.union(sourcesByName.keySet(), previous.imports().keySet()));
         names.removeIf(name -> skippedTableNames.stream().anyMatch(name::equalsIgnoreCase));
+        for (String name : clusteringKeys.keySet()) {
+            if (SchemaMerger.findName(names, name).isEmpty()) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "Cannot cluster table " + name + ": the imported tables are " + names);
+            }
+        }
         try {
             List<ImportedTable> tables = List.copyOf(names).parallelStream()
                     .map(name -> sourcesByName.containsKey(name)
@@ -141,7 +156,8 @@ public final class LocalImport {
         Manifest manifest;
         String warning = null;
         try {
-            fingerprint = computeFingerprint(source);
+            List<String> clusteringKey = clusteringKeys.getOrDefault(name, List.of());
+            fingerprint = computeFingerprint(source, clusteringKey);
             Import last = previous.imports().get(name);
             List<String> currentIds = previous.blobIdsByTable().get(name);
             if (last != null
@@ -149,8 +165,21 @@ public final class LocalImport {
                     && (!last.blobIds().equals(currentIds) || isComplete(last.blobIds()))) {
                 return new ImportedTable(name, last, currentIds, null);
             }
-            manifest = convertTable(SourceTable.open(name, source));
+            Manifest stored = currentIds == null ? null : findReadableManifest(currentIds);
+            if (stored != null && stored.isModified()) {
+                return keepTable(
+                        name,
+                        previous,
+                        "Its source has changed, but importing it would undo appends or deletions;"
+                                + " `zaffre table replace` does that.");
+            }
+            SourceTable table = SourceTable.open(name, source, ImportOptions.forNewTable(clusteringKey));
+            List<String> resolvedKey = ImportOptions.resolveClusteringKey(name, clusteringKey, table.getColumns());
+            manifest = convertTable(table).withClusteringKey(resolvedKey);
         } catch (ZaffreException e) {
+            if (e.getCode() == ErrorCode.INVALID_REQUEST) {
+                throw e;
+            }
             ImportedTable kept = keepTable(name, previous, e.getMessage());
             if (kept.blobIds() != null) {
                 return kept;
@@ -168,8 +197,8 @@ public final class LocalImport {
         }
     }
 
-    private static String computeFingerprint(Path directory) {
-        StringBuilder description = new StringBuilder();
+    private static String computeFingerprint(Path directory, List<String> clusteringKey) {
+        StringBuilder description = new StringBuilder(String.join(",", clusteringKey));
         for (Path path : SourceDirectory.listFiles(directory)) {
             File file = path.toFile();
             description.append(List.of(file.getAbsolutePath(), file.length(), file.lastModified()));
@@ -179,14 +208,14 @@ public final class LocalImport {
 
     private Manifest convertTable(SourceTable table) {
         try (StagingDirectory staging = nodes.getFirst().createStagingDirectory()) {
-            return copyTable(table.convert(List.of(), staging));
+            return copyTable(table.convert(staging));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private Manifest copyTable(SourceTable table) {
-        Manifest manifest = assignWorkers(table.createManifest());
+        Manifest manifest = assignWorkers(table.createManifest(0));
         forEachInParallel(IntStream.range(0, manifest.entries().size()).boxed().toList(), fileIndex -> {
             SourceFile file = table.getFiles().get(fileIndex);
             Manifest.Entry entry = manifest.entries().get(fileIndex);

@@ -2,15 +2,15 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
-import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestPart;
+import dev.zaffre.storage.manifest.MergedSchema;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one table of the files that workers imported from their own machines. Files with the same name and content are
@@ -36,8 +35,7 @@ final class ShardMerger {
         this.shards = shards;
         for (int index = 0; index < shards.size(); index++) {
             Manifest shard = shards.get(index);
-            SourceTable.checkSameColumns(
-                    describeShard(0), collectTypes(shards.getFirst()), describeShard(index), collectTypes(shard));
+
             for (Manifest.Entry entry : shard.entries()) {
                 entriesByFileId.putIfAbsent(entry.fileId(), entry);
                 shardIndexesByFileId
@@ -62,17 +60,13 @@ final class ShardMerger {
 
     /** Returns the manifest without its sample. The first worker of each file is one that has imported it. */
     Manifest mergeShards(CopySets ring, int replicaCount) {
-        List<Manifest.Entry> entries = assignWorkers(ring, replicaCount);
-        long rowCount = entries.stream()
-                .flatMap(entry -> entry.splitRowCounts().stream())
-                .mapToLong(Integer::longValue)
-                .sum();
-        TableSchema first = shards.getFirst().schema();
-        List<TableColumn> columns = first.columns().stream()
-                .map(column -> mergeColumn(column, entries, rowCount))
+        MergedSchema merged = new MergedSchema(shards, Lists.transform(workerIds, id -> " on " + id));
+        List<Manifest.Entry> entries = assignWorkers(ring, replicaCount).stream()
+                .map(merged::renameColumns)
                 .toList();
-        TableSchema schema = new TableSchema(first.name(), Manifest.computeVersion(entries), columns, rowCount, null);
-        return Manifest.of(schema, replicaCount, entries);
+        List<ManifestPart> parts = ManifestPart.partitionEntries(entries, merged.getColumns());
+        TableSchema schema = merged.createSchema(Manifest.computeVersion(entries), parts, Manifest.countRows(entries));
+        return new Manifest(schema, replicaCount, List.of(), false, parts);
     }
 
     /**
@@ -89,35 +83,5 @@ final class ShardMerger {
                     ring.selectWorkers(workerIds.get(sourceIndex), fileCounts[sourceIndex]++, replicaCount)));
         }
         return List.copyOf(entries.reversed());
-    }
-
-    /** A column that is nearly unique in the first shard grows with the rows; any other has the same values in each. */
-    private TableColumn mergeColumn(TableColumn first, List<Manifest.Entry> entries, long rowCount) {
-        Type type = first.type();
-        if (type == null) {
-            return first;
-        }
-        double uniqueness = (double) first.distinctCount()
-                / Math.max(1, shards.getFirst().schema().rowCount());
-        long distinctCount = uniqueness > 0.5
-                ? (long) (uniqueness * rowCount)
-                : shards.stream()
-                        .flatMap(shard -> shard.schema().columns().stream())
-                        .filter(column -> column.name().equals(first.name()))
-                        .mapToLong(TableColumn::distinctCount)
-                        .max()
-                        .orElseThrow();
-        return ColumnEstimator.createColumn(
-                new Column(first.name(), type), entries, distinctCount, first.averageSize());
-    }
-
-    private String describeShard(int index) {
-        return shards.get(index).entries().getFirst().name() + " on " + workerIds.get(index);
-    }
-
-    private static Map<String, @Nullable Type> collectTypes(Manifest shard) {
-        Map<String, @Nullable Type> types = new LinkedHashMap<>();
-        shard.schema().columns().forEach(column -> types.put(column.name(), column.type()));
-        return types;
     }
 }

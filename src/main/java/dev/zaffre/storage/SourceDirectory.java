@@ -3,9 +3,13 @@ package dev.zaffre.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.IoErrors;
+import dev.zaffre.storage.manifest.Partitions;
+import dev.zaffre.storage.manifest.SchemaMerger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -14,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +58,25 @@ final class SourceDirectory {
     static boolean isHidden(Path path) {
         String fileName = String.valueOf(path.getFileName());
         return fileName.startsWith(".") || (fileName.startsWith("_") && !fileName.contains("="));
+    }
+
+    /**
+     * Returns the {@code column=value/} directories at the end of {@code directory}, for those of {@code columns} that have one.
+     * One partition of a table can then be appended by its own directory.
+     */
+    static String getPartitionPrefix(Path directory, List<Column> columns) {
+        StringBuilder prefix = new StringBuilder();
+        for (Path component :
+                Lists.newArrayList(directory.toAbsolutePath().normalize()).reversed()) {
+            Set<String> names = Partitions.parseValues("/" + component + "/").keySet();
+            if (columns.stream()
+                    .allMatch(column ->
+                            SchemaMerger.findName(names, column.name()).isEmpty())) {
+                break;
+            }
+            prefix.insert(0, component + "/");
+        }
+        return prefix.toString();
     }
 
     private static void refuseTableFormat(Path directory) throws IOException {

@@ -1,18 +1,36 @@
 package dev.zaffre.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.storage.conversion.ColumnStatistics;
 import dev.zaffre.storage.conversion.ParquetConverter;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.manifest.FileSample;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.Partitions;
+import dev.zaffre.storage.manifest.SchemaMerger;
+import dev.zaffre.storage.manifest.StatisticsUnion;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetFile;
+import dev.zaffre.storage.parquet.ParquetLayout;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of a {@link SourceTable}: a Parquet file, or the segment file that it has been converted to.
@@ -41,6 +59,55 @@ record SourceFile(Path path, FileIndex index, List<String> columnNames) {
         return new SourceFile(target, ParquetConverter.convertFile(path, index, clusteringKey, target), columnNames);
     }
 
+    /** Returns the same file under another id, unless {@code salt} is 0. */
+    SourceFile withSalt(long salt) {
+        DataFile salted =
+                new DataFile(Hashing.combine(file().id(), salt), file().name(), file().size(), file().blockChecksums());
+        return salt == 0
+                ? this
+                : new SourceFile(
+                        path, new FileIndex(salted, index.layout(), index.segment(), index.statistics()), columnNames);
+    }
+
+    /** Returns views of this Parquet file that each have consecutive splits with about {@code rowCount} rows, or more. */
+    List<SourceFile> slice(long rowCount) {
+        ParquetLayout layout = requireNonNull(index.layout());
+        int splitCount = layout.splits().size();
+        long sliceCount = Math.clamp(
+                layout.splits().stream()
+                                .mapToLong(ParquetLayout.SplitLayout::rowCount)
+                                .sum()
+                        / rowCount,
+                1,
+                Math.max(1, splitCount));
+        return LongStream.range(0, sliceCount)
+                .mapToObj(slice -> layout.splits().subList((int) (slice * splitCount / sliceCount), (int)
+                        ((slice + 1) * splitCount / sliceCount)))
+                .map(splits -> new SourceFile(
+                        path,
+                        new FileIndex(file(), new ParquetLayout(layout.columns(), splits), null, null),
+                        columnNames))
+                .toList();
+    }
+
+    /** Returns the stored columns, followed by the partition columns that they do not hide. */
+    SchemaMerger.FileSchema describeSchema(Map<String, Type> partitionTypes) {
+        Map<String, @Nullable Type> types = new LinkedHashMap<>();
+        columnNames.forEach(name -> types.put(name, null));
+        index.listColumns().forEach(column -> types.put(column.name(), column.type()));
+        for (String name : Partitions.parseValues(file().name()).keySet()) {
+            if (SchemaMerger.findName(columnNames, name).isEmpty()) {
+                types.put(name, partitionTypes.get(name));
+            }
+        }
+        return new SchemaMerger.FileSchema(types, _ -> file().name(), this::computeStatistics);
+    }
+
+    /** Returns the file's entry in a table with {@code columns}, assigned to no worker. */
+    Manifest.Entry createEntry(List<Column> columns, double samplingRate) {
+        return FileSample.addSample(index.createEntry(columns), samplingRate, key -> index.sampleSplit(key, columns));
+    }
+
     /** Copies the file to the empty {@code target}. */
     void writeContent(FileChannel target) throws IOException {
         try (FileChannel source = FileChannel.open(path)) {
@@ -55,5 +122,22 @@ record SourceFile(Path path, FileIndex index, List<String> columnNames) {
     List<Vector> readSplit(int splitIndex, List<Column> columns, MemoryContext memory) {
         return ParquetConverter.readSplit(path, index, splitIndex, columns, memory)
                 .columns();
+    }
+
+    /** Reads the column of a Parquet file, because its own statistics are not verified. */
+    private ChunkStatistics computeStatistics(Column column) {
+        List<ChunkStatistics> splits = new ArrayList<>();
+        for (int splitIndex = 0; splitIndex < index.getSplitCount(); splitIndex++) {
+            try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+                splits.add(
+                        index.segment() != null
+                                ? index.getStatistics(splitIndex, column)
+                                : ColumnStatistics.compute(
+                                        readSplit(splitIndex, List.of(column), memory)
+                                                .getFirst(),
+                                        index.getRowCount(splitIndex)));
+            }
+        }
+        return StatisticsUnion.compute(column.type(), splits);
     }
 }

@@ -14,20 +14,19 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
-import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.MergedSchema;
 import dev.zaffre.storage.manifest.Partitions;
+import dev.zaffre.storage.manifest.SchemaMerger;
 import dev.zaffre.storage.manifest.StagingDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -42,23 +41,21 @@ public final class SourceTable {
     private record SourceSplit(SourceFile file, int indexInFile, int rowCount) {}
 
     private final String name;
+    private final ImportOptions options;
     private final List<SourceFile> files;
     /** In table order; an unsupported column has no type. */
     private final Map<String, @Nullable Type> typesByName;
 
     private final List<SourceSplit> splits = new ArrayList<>();
 
-    private SourceTable(String name, List<SourceFile> files) {
+    private SourceTable(String name, ImportOptions options, List<SourceFile> files) {
         this.name = name;
+        this.options = options;
         this.files = files;
-        List<String> fileNames = files.stream().map(file -> file.file().name()).toList();
-        Map<String, Type> partitionTypes = new LinkedHashMap<>();
-        Function<String, Type> getPartitionType = columnName ->
-                partitionTypes.computeIfAbsent(columnName, _ -> Partitions.inferType(columnName, fileNames));
-        typesByName = collectTypes(files.getFirst(), getPartitionType);
+        Map<String, Type> partitionTypes =
+                Partitions.inferTypes(Lists.transform(files, file -> file.file().name()), options.knownColumns());
+        typesByName = SchemaMerger.mergeSchemas(Lists.transform(files, file -> file.describeSchema(partitionTypes)));
         for (SourceFile file : files) {
-            checkSameColumns(
-                    fileNames.getFirst(), typesByName, file.file().name(), collectTypes(file, getPartitionType));
             for (int index = 0; index < file.index().getSplitCount(); index++) {
                 splits.add(new SourceSplit(file, index, file.index().getRowCount(index)));
             }
@@ -72,30 +69,47 @@ public final class SourceTable {
 
     /** {@code source} is a directory or one file. */
     public static SourceTable open(String name, Path source) {
+        return open(name, source, ImportOptions.forNewTable(List.of()));
+    }
+
+    static SourceTable open(String name, Path source, ImportOptions options) {
         List<Path> paths = SourceDirectory.listFiles(source);
         Path directory = Files.isDirectory(source) ? source : source.resolveSibling("");
         if (paths.isEmpty()) {
             throw new ZaffreException(ErrorCode.DATA_CORRUPT, "Directory " + directory + " has no Parquet files");
         }
+        String prefix = name + "/" + SourceDirectory.getPartitionPrefix(directory, options.knownColumns());
         List<SourceFile> files = paths.parallelStream()
-                .map(path -> SourceFile.open(path, name + "/" + directory.relativize(path)))
+                .map(path -> SourceFile.open(path, prefix + directory.relativize(path)))
                 .toList();
-        return new SourceTable(name, files);
+        return new SourceTable(name, options, files);
+    }
+
+    /** Returns the same rows, with each Parquet file of at least twice {@code rowCount} rows as several files. */
+    SourceTable sliceFiles(long rowCount) {
+        return new SourceTable(
+                name,
+                options,
+                files.stream().flatMap(file -> file.slice(rowCount).stream()).toList());
     }
 
     /** Returns this table as segment files in {@code staging}, which are what a cluster stores. */
-    SourceTable convert(List<String> clusteringKey, StagingDirectory staging) throws IOException {
+    SourceTable convert(StagingDirectory staging) throws IOException {
         try (ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
             List<Future<SourceFile>> conversions = files.stream()
-                    .map(file -> executor.submit(() -> file.convert(clusteringKey, staging.createFilePath())))
+                    .map(file -> executor.submit(() -> file.convert(options.clusteringKey(), staging.createFilePath())))
                     .toList();
             try {
                 List<SourceFile> segmentFiles = new ArrayList<>();
+                Map<Long, Integer> countsByFileId = new HashMap<>();
                 for (Future<SourceFile> conversion : conversions) {
-                    segmentFiles.add(Uninterruptibles.getUninterruptibly(conversion));
+                    SourceFile file = Uninterruptibles.getUninterruptibly(conversion);
+                    // Two slices of a file may have the same content.
+                    segmentFiles.add(file.withSalt(
+                            options.salt() * countsByFileId.merge(file.file().id(), 1, Integer::sum)));
                 }
-                return new SourceTable(name, segmentFiles);
+                return new SourceTable(name, options, segmentFiles);
             } catch (ExecutionException e) {
                 conversions.forEach(conversion -> conversion.cancel(false));
                 Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), IOException.class);
@@ -106,13 +120,7 @@ public final class SourceTable {
 
     /** Returns the columns of a supported type. */
     public List<Column> getColumns() {
-        List<Column> columns = new ArrayList<>();
-        typesByName.forEach((columnName, type) -> {
-            if (type != null) {
-                columns.add(new Column(columnName, type));
-            }
-        });
-        return columns;
+        return MergedSchema.listColumns(typesByName);
     }
 
     public int getSplitCount() {
@@ -131,55 +139,28 @@ public final class SourceTable {
 
     /** Returns the schema, with estimates from a sample of the rows. */
     public TableSchema computeSchema() {
-        return computeSchema(createEntries());
+        return computeSchema(createEntries(0));
     }
 
-    /** Returns the manifest, with an entry for each of {@link #getFiles} that is assigned to no worker. */
-    Manifest createManifest() {
-        List<Column> columns = getColumns();
-        List<Manifest.Entry> entries = createEntries();
-        Map<Long, FileIndex> indexesByFileId =
-                files.stream().collect(Collectors.toMap(file -> file.file().id(), SourceFile::index));
-        double rate = FileSample.computeRate(splits.size());
-        return Manifest.of(
-                computeSchema(entries),
-                1,
-                Lists.transform(
-                        entries,
-                        entry -> FileSample.addSample(
-                                entry,
-                                rate,
-                                key -> requireNonNull(indexesByFileId.get(key.fileId()))
-                                        .sampleSplit(key, columns))));
+    /** Returns the manifest of {@link #getFiles}, without workers, for a table that has {@code tableSplitCount} other splits. */
+    Manifest createManifest(long tableSplitCount) {
+        List<Manifest.Entry> entries = createEntries(FileSample.computeRate(tableSplitCount + splits.size()));
+        return Manifest.of(computeSchema(entries), 1, entries);
     }
 
     List<SourceFile> getFiles() {
         return files;
     }
 
-    /** Throws DATA_CORRUPT, naming both files, unless they have the same columns in any order. */
-    static void checkSameColumns(
-            String fileName,
-            Map<String, @Nullable Type> types,
-            String otherFileName,
-            Map<String, @Nullable Type> otherTypes) {
-        Set<String> columnNames = new LinkedHashSet<>(types.keySet());
-        columnNames.addAll(otherTypes.keySet());
-        for (String columnName : columnNames) {
-            String description = describeColumn(types, columnName);
-            String otherDescription = describeColumn(otherTypes, columnName);
-            if (!description.equals(otherDescription)) {
-                throw new ZaffreException(
-                        ErrorCode.DATA_CORRUPT,
-                        "Conflicting schemas: column %s is %s in %s, but %s in %s"
-                                .formatted(columnName, description, fileName, otherDescription, otherFileName));
-            }
-        }
+    Set<Long> getFileIds() {
+        return files.stream().map(file -> file.file().id()).collect(Collectors.toSet());
     }
 
-    private List<Manifest.Entry> createEntries() {
+    private List<Manifest.Entry> createEntries(double samplingRate) {
         List<Column> columns = getColumns();
-        return files.stream().map(file -> file.index().createEntry(columns)).toList();
+        return files.stream()
+                .map(file -> file.createEntry(columns, samplingRate))
+                .toList();
     }
 
     private TableSchema computeSchema(List<Manifest.Entry> entries) {
@@ -193,22 +174,6 @@ public final class SourceTable {
                 })
                 .toList();
         return new TableSchema(name, Manifest.computeVersion(entries), columns, getRowCount(), null);
-    }
-
-    private static String describeColumn(Map<String, @Nullable Type> types, String columnName) {
-        return types.containsKey(columnName) ? Objects.toString(types.get(columnName), "unsupported") : "missing";
-    }
-
-    private static Map<String, @Nullable Type> collectTypes(SourceFile file, Function<String, Type> getPartitionType) {
-        Map<String, @Nullable Type> types = new LinkedHashMap<>();
-        file.columnNames().forEach(columnName -> types.put(columnName, null));
-        file.index().listColumns().forEach(column -> types.put(column.name(), column.type()));
-        for (String columnName : Partitions.parseValues(file.file().name()).keySet()) {
-            if (!types.containsKey(columnName)) {
-                types.put(columnName, getPartitionType.apply(columnName));
-            }
-        }
-        return types;
     }
 
     private static <T> T withMemory(Function<MemoryContext, T> operation) {

@@ -41,8 +41,20 @@ public final class StorageSettings {
             "How long a starting worker verifies its files before it serves. The verification then continues in the"
                     + " background.",
             "10s");
+    public static final Setting<Duration> COMPACTION_INTERVAL = Setting.ofDuration(
+            "storage.compaction_interval",
+            "How often small appended files are merged, and the files of an earlier release converted.",
+            "5s");
+
     public static final List<Setting<?>> ALL = List.of(
-            COLUMN_CACHE, WRITER, RESTORE_DELAY, REPAIR_RATE, REPORT_INTERVAL, RECOVERY_TIMEOUT, VERIFICATION_TIMEOUT);
+            COMPACTION_INTERVAL,
+            COLUMN_CACHE,
+            WRITER,
+            RESTORE_DELAY,
+            REPAIR_RATE,
+            REPORT_INTERVAL,
+            RECOVERY_TIMEOUT,
+            VERIFICATION_TIMEOUT);
 
     private StorageSettings() {}
 }

@@ -13,6 +13,14 @@ public final class TableAdministration {
     public static final RequestType<TableChange, TableList> CHANGE_TABLE =
             new RequestType<>("storage.change_table", TableChange.class, TableList.class);
 
+    /** The response confirms that the change is durable, and that every later statement sees it. */
+    public static final RequestType<Append, RowCounts> APPEND_ROWS =
+            new RequestType<>("storage.append_rows", Append.class, RowCounts.class);
+
+    /** The response confirms what that of {@link #APPEND_ROWS} does. */
+    public static final RequestType<Deletion, RowCounts> DELETE_ROWS =
+            new RequestType<>("storage.delete_rows", Deletion.class, RowCounts.class);
+
     private TableAdministration() {}
 
     /** The kinds of change. */
@@ -31,8 +39,35 @@ public final class TableAdministration {
      *
      * @param onWorkers whether each worker has a part of the table in {@code directory}; otherwise the writer has it all
      * @param replicaCount 0 for the default
+     * @param clusteringKey absent for that of the table's current version
      */
-    public record Source(String directory, boolean onWorkers, int replicaCount) {}
+    public record Source(
+            String directory,
+            boolean onWorkers,
+            int replicaCount,
+            @Nullable List<String> clusteringKey) {
+        public Source(String directory, boolean onWorkers, int replicaCount) {
+            this(directory, onWorkers, replicaCount, null);
+        }
+    }
+
+    /**
+     * Adds the files of {@code source} to a table.
+     *
+     * @param predicate a SQL condition on the rows that the same change removes first
+     * @param requestId identifies a repeat; by default, the names and contents of the files and {@code predicate} do
+     */
+    public record Append(
+            String tableName,
+            Source source,
+            @Nullable String predicate,
+            @Nullable String requestId) {}
+
+    /** Removes the rows for which the SQL condition {@code predicate} is true. */
+    public record Deletion(String tableName, String predicate) {}
+
+    /** What a change did; nothing if it {@code isRepeat} of an append whose rows the table still has. */
+    public record RowCounts(long appendedRowCount, long deletedRowCount, boolean isRepeat) {}
 
     /** The current tables, in the order of their names. */
     public record TableList(List<TableSummary> tables) {}

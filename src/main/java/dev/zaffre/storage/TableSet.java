@@ -1,11 +1,14 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestCodec;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +57,18 @@ final class TableSet {
     /** Returns the table of this name, ignoring case. */
     Optional<TableVersion> findTable(String name) {
         return state.findTableName(name).map(tablesByName::get);
+    }
+
+    /** Throws unless the table exists and could be imported. */
+    TableVersion getReadableTable(String name) {
+        TableVersion table = findTable(name)
+                .orElseThrow(() -> new ZaffreException(ErrorCode.INVALID_REQUEST, "Table " + name + " does not exist"));
+        table.requireReadable();
+        return table;
+    }
+
+    Collection<TableVersion> listTables() {
+        return tablesByName.values();
     }
 
     CatalogState getState() {

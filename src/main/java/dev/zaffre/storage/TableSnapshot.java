@@ -81,10 +81,7 @@ public final class TableSnapshot implements AutoCloseable {
 
     private TableVersion getReadableVersion(PlanNode.Scan scan) {
         TableVersion table = findVersion(scan);
-        String failure = table.getManifest().schema().failure();
-        if (failure != null) {
-            throw new ZaffreException(ErrorCode.DATA_CORRUPT, failure);
-        }
+        table.requireReadable();
         return table;
     }
 

@@ -1,5 +1,7 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestCodec;
@@ -32,6 +34,14 @@ final class TableVersion {
 
     Manifest getManifest() {
         return index.getManifest();
+    }
+
+    /** Throws DATA_CORRUPT if the table's files could not be imported. */
+    void requireReadable() {
+        String failure = getManifest().schema().failure();
+        if (failure != null) {
+            throw new ZaffreException(ErrorCode.DATA_CORRUPT, failure);
+        }
     }
 
     ManifestIndex getIndex() {

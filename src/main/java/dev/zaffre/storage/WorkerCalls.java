@@ -1,8 +1,10 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.Rebalancer;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.storage.replica.StorageMessages;
@@ -12,6 +14,7 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** The calls of a table change to the workers. Its methods block. Thread-safe. */
 final class WorkerCalls {
@@ -31,6 +35,7 @@ final class WorkerCalls {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCalls.class);
     private static final int MAX_REPETITION_COUNT = 8;
+    private static final long MIN_LOGGED_MILLIS = 1_000;
 
     private final Holdings holdings;
 
@@ -59,6 +64,35 @@ final class WorkerCalls {
                 }
                 LOGGER.warn("A change continues with the remaining workers: {}", e.getMessage());
             }
+        }
+    }
+
+    /** Returns {@code entries} with their files on {@code workers} only, once they have stored them. */
+    List<Manifest.Entry> storeReplicas(
+            List<Manifest.Entry> entries, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
+        Rebalancer rebalancer = new Rebalancer(Holdings.createRing(workers));
+        List<Manifest.Entry> assigned = new ArrayList<>();
+        for (Manifest.Entry entry : entries) {
+            requireWorkers(entry.workerIds().size(), workers.size());
+            assigned.add(entry.withWorkerIds(rebalancer.replaceWorkers(entry.workerIds())));
+        }
+        copyFiles(assigned, workers, listSources);
+        return assigned;
+    }
+
+    /** Returns stored {@code entries} without {@code drainedWorkerIds}. A drain moves only committed files, so a change moves its own. */
+    List<Manifest.Entry> evacuateFiles(List<Manifest.Entry> entries, Set<String> drainedWorkerIds) {
+        return entries.stream().allMatch(entry -> Collections.disjoint(entry.workerIds(), drainedWorkerIds))
+                ? entries
+                : repeatAfterWorkerLoss(
+                        drainedWorkerIds, workers -> storeReplicas(entries, workers, holdings::listSources));
+    }
+
+    static void requireWorkers(int replicaCount, int workerCount) {
+        if (replicaCount > workerCount) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "Cannot store " + replicaCount + " replicas on " + workerCount + " connected workers");
         }
     }
 
@@ -119,7 +153,8 @@ final class WorkerCalls {
                 .toList();
         calls.forEach(call -> call.handle((_, _) -> Empty.INSTANCE).join());
         long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-        LOGGER.info("{} took {} ms on {} workers", type.name(), millis, workers.size());
+        LOGGER.atLevel(millis < MIN_LOGGED_MILLIS ? Level.DEBUG : Level.INFO)
+                .log("{} took {} ms on {} workers", type.name(), millis, workers.size());
         return calls;
     }
 }

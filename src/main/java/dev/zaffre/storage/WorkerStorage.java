@@ -12,14 +12,11 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.storage.manifest.FileIndex;
-import dev.zaffre.storage.manifest.Manifest;
-import dev.zaffre.storage.manifest.StagingDirectory;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.storage.replica.FileTransfer;
 import dev.zaffre.storage.replica.Reconciler;
 import dev.zaffre.storage.replica.StorageMessages;
-import dev.zaffre.storage.replica.StorageMessages.DirectoryImport;
 import dev.zaffre.storage.replica.StorageMessages.QueryCount;
 import dev.zaffre.storage.replica.StorageMessages.Sample;
 import dev.zaffre.storage.replica.StorageMessages.SampleRequest;
@@ -48,6 +45,7 @@ public final class WorkerStorage implements AutoCloseable {
     private final CompletableFuture<Empty> drained = new CompletableFuture<>();
     private final Path nodeDirectory;
     private final Reconciler reconciler;
+    private final FileRewriter rewriter;
     private final ScanResources scanResources;
 
     /** Registers handlers, so {@code transport} is not started yet. The cache may fill {@code cachePool}. */
@@ -71,6 +69,8 @@ public final class WorkerStorage implements AutoCloseable {
                 new ColumnCache(cachePool, isCacheOn ? cachePool.getLimit() : 0),
                 new DerivedStore(nodeDirectory.resolve("derived"), reconciler.getFiles()::getSizesByFileId),
                 metrics);
+        rewriter = new FileRewriter(
+                directory, reconciler.getFiles(), Math.ceilDiv(configuration.get(NodeSettings.CPU_COUNT), 2));
         registerHandlers(transport, directory);
         reconciler.start(
                 executor,
@@ -152,7 +152,13 @@ public final class WorkerStorage implements AutoCloseable {
             reconciler.pullCatalog(coordinator);
             return Empty.INSTANCE;
         });
-        handlers.register(StorageMessages.IMPORT_DIRECTORY, (_, request) -> importDirectory(request));
+        handlers.register(ShardImport.IMPORT_DIRECTORY, (_, request) -> {
+            reconciler.beginChange();
+            ShardImport.Shard shard = ShardImport.storeShard(request, nodeDirectory, reconciler.getFiles());
+            reconciler.reportFiles();
+            return shard;
+        });
+        handlers.register(FileRewriter.REWRITE_FILES, (_, request) -> rewriter.rewriteFiles(request));
         handlers.register(StorageMessages.SAMPLE_SPLITS, (_, request) -> sampleSplits(request));
     }
 
@@ -164,18 +170,5 @@ public final class WorkerStorage implements AutoCloseable {
 
     private FileIndex getIndex(long fileId) {
         return reconciler.getFiles().getFile(fileId).getIndex();
-    }
-
-    private Manifest importDirectory(DirectoryImport request) throws IOException {
-        try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
-            SourceTable table = SourceTable.open(request.tableName(), nodeDirectory.resolve(request.directory()))
-                    .convert(List.of(), staging);
-            reconciler.beginChange();
-            for (SourceFile file : table.getFiles()) {
-                reconciler.getFiles().writeCopy(file.index(), file::writeContent);
-            }
-            reconciler.reportFiles();
-            return table.createManifest();
-        }
     }
 }

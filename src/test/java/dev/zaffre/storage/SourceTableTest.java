@@ -50,8 +50,9 @@ class SourceTableTest {
     private static final Fuzzer FUZZER = new Fuzzer(
             "Parquet files",
             150,
-            failure ->
-                    failure instanceof ZaffreException && failure.getMessage().contains(".parquet"));
+            failure -> failure instanceof ZaffreException
+                    && failure.getMessage().contains(".parquet")
+                    && !failure.getMessage().matches("(?s).*(Exception|java\\.|org\\.apache).*"));
     private static final String EVERY_TYPE = """
             SELECT i % 3 = 0 AS flag, (i % 200 - 100)::TINYINT AS i8, (i % 256)::UTINYINT AS u8,
                 (i * 7 - 9000)::SMALLINT AS i16, (i * 21)::USMALLINT AS u16, (hash(i) % 4294967296 - 2147483648::HUGEINT)::INTEGER AS i32,
@@ -195,12 +196,44 @@ class SourceTableTest {
         }
     }
 
-    @Test
-    void conflictingSchemasNameBothFiles() {
-        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS x");
-        DuckDb.writeParquet(directory.resolve("b.parquet"), "SELECT 'one' AS x");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1 AS x                    | 2 AS "X", 3 AS y         | INTEGER        | [[1, null], [2, 3]]
+            1::TINYINT AS x           | 2::BIGINT AS x           | BIGINT         | [[1], [2]]
+            1.25 AS x                 | 100.5 AS x               | DECIMAL(5,2)   | [[1.25], [100.50]]
+            -7::BIGINT AS x           | 0.5 AS x                 | DECIMAL(20,1)  | [[-7.0], [0.5]]
+            0.1::REAL AS x            | 0.1::DOUBLE AS x         | DOUBLE         | [[0.10000000149011612], [0.1]]
+            16777217::BIGINT AS x     | 0.5::REAL AS x           | DOUBLE         | [[1.6777217E7], [0.5]]
+            NULL::DOUBLE AS x         | 1::BIGINT AS x           | BIGINT         | [[null], [1]]
+            NULL AS x                 | DATE '2026-01-01' AS x   | DATE           | [[null], [2026-01-01]]
+            'a' AS x                  | 1 AS x WHERE false       | VARCHAR        | [[a]]
+            """)
+    void differingSchemasMergeWithoutChangingAValue(
+            String first, String second, String expectedType, String expectedRows) {
+        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT " + first);
+        DuckDb.writeParquet(directory.resolve("b.parquet"), "SELECT " + second);
 
-        assertOpenFails("a.parquet", "b.parquet", "INTEGER", "VARCHAR");
+        SourceTable table = convertTable();
+
+        assertThat(table.getColumns().getFirst().type()).hasToString(expectedType);
+        assertThat(readRows(table)).hasToString(expectedRows);
+        assertStatisticsBoundTheValues(table);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1                        | 'one'                | VARCHAR
+            1                        | [1]                  | unsupported
+            9007199254740993         | 0.5::DOUBLE          | DOUBLE
+            0.1                      | 0.5::DOUBLE          | DOUBLE
+            1::DECIMAL(38,0)         | 0.5                  | DECIMAL(38,0)
+            """)
+    void conflictingSchemasNameBothFiles(String first, String second, String expectedType) {
+        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT NULL AS x");
+        DuckDb.writeParquet(directory.resolve("b.parquet"), "SELECT " + first + " AS x");
+        DuckDb.writeParquet(directory.resolve("c.parquet"), "SELECT " + second + " AS x");
+
+        assertOpenFails("b.parquet", "c.parquet", expectedType);
     }
 
     @Test
@@ -275,7 +308,7 @@ class SourceTableTest {
         Files.write(file, output.toByteArray());
 
         assertThat(convertTable()
-                        .createManifest()
+                        .createManifest(0)
                         .entries()
                         .getFirst()
                         .statistics()
@@ -297,7 +330,7 @@ class SourceTableTest {
 
     private SourceTable convertTable() {
         try {
-            return SourceTable.open(directory).convert(List.of(), new StagingDirectory(stagingDirectory));
+            return SourceTable.open(directory).convert(new StagingDirectory(stagingDirectory));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -307,7 +340,7 @@ class SourceTableTest {
         Files.write(file, content);
         SourceTable table = convertTable();
         readRows(table);
-        table.createManifest();
+        table.createManifest(0);
     }
 
     private void copyTestFile(String fileName) throws IOException {
@@ -341,7 +374,7 @@ class SourceTableTest {
     }
 
     private static void assertStatisticsBoundTheValues(SourceTable table) {
-        Manifest manifest = table.createManifest();
+        Manifest manifest = table.createManifest(0);
         Manifest.Entry entry = manifest.entries().getFirst();
         Iterator<List<Object>> rows = readRows(table).iterator();
         List<Column> columns = table.getColumns();

@@ -117,15 +117,17 @@ final class StorageCluster implements AutoCloseable {
             connection.close("the worker has died");
             return new CompletableFuture<>();
         });
-        if (!fatalType.equals(StorageMessages.IMPORT_DIRECTORY)) {
+        if (!fatalType.equals(ShardImport.IMPORT_DIRECTORY)) {
             new BlockingHandlers(transport, Thread::startVirtualThread)
                     .register(
-                            StorageMessages.IMPORT_DIRECTORY,
-                            (_, request) -> SourceTable.open(
-                                            request.tableName(),
-                                            root.resolve(id).resolve(request.directory()))
-                                    .convert(List.of(), new StorageDirectory(root.resolve(id)).createStagingDirectory())
-                                    .createManifest());
+                            ShardImport.IMPORT_DIRECTORY,
+                            (_, request) -> new ShardImport.Shard(
+                                    SourceTable.open(
+                                                    request.tableName(),
+                                                    root.resolve(id).resolve(request.directory()))
+                                            .convert(new StorageDirectory(root.resolve(id)).createStagingDirectory())
+                                            .createManifest(0),
+                                    Set.of()));
         }
         transport.start();
         transport

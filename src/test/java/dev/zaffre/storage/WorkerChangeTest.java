@@ -1,8 +1,8 @@
 package dev.zaffre.storage;
 
+import static dev.zaffre.storage.ShardImport.IMPORT_DIRECTORY;
 import static dev.zaffre.storage.StorageCluster.WRITER;
 import static dev.zaffre.storage.replica.StorageMessages.COPY_FILES;
-import static dev.zaffre.storage.replica.StorageMessages.IMPORT_DIRECTORY;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,5 +1,7 @@
 package dev.zaffre.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.transport.tls.TlsSettings;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstPort 0 picks free ports
  * @param lookupTables each as {@code NAME:KEY_COLUMN}
+ * @param clusteringKeys by table name
  * @param serverCpus the CPUs that coordinators and workers are pinned to, if any
  * @param javaOptions extra JVM options of every node, separated by spaces
  */
@@ -23,6 +26,7 @@ public record ClusterOptions(
         int firstPort,
         List<String> lookupTables,
         int lookupShardCount,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<String>> clusteringKeys,
         Map<String, String> settings,
         @Nullable CpuList serverCpus,
         @Nullable CpuList simulatorCpus,
@@ -42,6 +46,7 @@ public record ClusterOptions(
                 firstPort,
                 lookupTables,
                 lookupShardCount,
+                clusteringKeys,
                 settings,
                 serverCpus,
                 simulatorCpus,

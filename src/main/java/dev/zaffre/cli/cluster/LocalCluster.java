@@ -214,6 +214,7 @@ public final class LocalCluster {
             skippedNames.add(stateDirectory.getFileName().toString());
         }
         return new LocalImport(workerDirectories, coordinatorDirectories, options.replicaCount())
+                .setClusteringKeys(options.clusteringKeys())
                 .importTables(Path.of(options.dataDirectory()), skippedNames);
     }
 

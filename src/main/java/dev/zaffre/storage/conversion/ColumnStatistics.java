@@ -10,12 +10,12 @@ import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the statistics of a split's column from its values. */
-final class ColumnStatistics {
+public final class ColumnStatistics {
     private static final int MAX_STRING_BOUND_LENGTH = 48;
 
     private ColumnStatistics() {}
 
-    static ChunkStatistics compute(Vector vector, int rowCount) {
+    public static ChunkStatistics compute(Vector vector, int rowCount) {
         IntBinaryOperator order = RowOrdering.createComparator(vector);
         int minimumRow = -1;
         int maximumRow = -1;

@@ -53,9 +53,12 @@ public record DataFile(long id, String name, long size, int[] blockChecksums) {
     public static ZaffreException createReadError(String fileName, Throwable cause) {
         ErrorCode code = cause instanceof ZaffreException categorized ? categorized.getCode() : ErrorCode.DATA_CORRUPT;
 
-        boolean hasOwnMessage = cause instanceof ZaffreException || cause.getClass() == IOException.class;
-        return new ZaffreException(
-                code, "Cannot read file " + fileName + ": " + (hasOwnMessage ? cause.getMessage() : cause), cause);
+        String reason = switch (cause) {
+            case ZaffreException categorized -> categorized.getMessage();
+            case IOException error -> IoErrors.describeError(error);
+            default -> "its content is malformed";
+        };
+        return new ZaffreException(code, "Cannot read file " + fileName + ": " + reason, cause);
     }
 
     private static MemorySegment getBlock(MemorySegment bytes, int index) {

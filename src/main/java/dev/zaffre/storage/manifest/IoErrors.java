@@ -1,5 +1,7 @@
 package dev.zaffre.storage.manifest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.AccessDeniedException;
@@ -27,7 +29,7 @@ public final class IoErrors {
             case AccessDeniedException denied -> "no permission for " + denied.getFile();
             case FileSystemLoopException loop -> loop.getFile() + " is a cycle of symbolic links";
             case ClosedChannelException _ -> "the operation was interrupted";
-            default -> String.valueOf(error.getMessage());
+            default -> requireNonNullElse(error.getMessage(), "the data ends early");
         };
     }
 }

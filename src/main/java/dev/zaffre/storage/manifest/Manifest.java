@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -92,6 +93,10 @@ public record Manifest(
     /** Returns the version of a table that consists of {@code entries}. */
     public static String computeVersion(List<Entry> entries) {
         return ContentHash.compute(entries.stream().map(Entry::fileId).toList().toString());
+    }
+
+    public static long countRows(Collection<Entry> entries) {
+        return entries.stream().mapToLong(Entry::countRows).sum();
     }
 
     /** Returns those of {@code columns} that have a supported type. */

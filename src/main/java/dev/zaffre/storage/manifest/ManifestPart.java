@@ -3,8 +3,10 @@ package dev.zaffre.storage.manifest;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +19,41 @@ public record ManifestPart(
         List<Manifest.Entry> entries,
         Map<String, ChunkStatistics> statistics,
         @Nullable String blobId) {
-    public static final int MAX_ENTRY_COUNT = 1_024;
+    /** An entry takes about as many bytes as this many request ids. */
+    private static final int ENTRY_WEIGHT = 8;
+
+    private static final int MAX_WEIGHT = 1_024 * ENTRY_WEIGHT;
 
     /** Returns the fewest parts that have {@code entries}, which are files of a table with {@code columns}. */
     public static List<ManifestPart> partitionEntries(List<Manifest.Entry> entries, List<Column> columns) {
-        return Lists.partition(entries, MAX_ENTRY_COUNT).stream()
-                .map(partEntries -> new ManifestPart(
-                        List.copyOf(partEntries),
-                        StatisticsUnion.computeAll(columns, Lists.transform(partEntries, Manifest.Entry::statistics)),
-                        null))
-                .toList();
+        List<ManifestPart> parts = new ArrayList<>();
+        for (int start = 0, end = 1, weight = 0; end <= entries.size(); end++) {
+            weight += getWeight(entries.get(end - 1));
+            if (weight >= MAX_WEIGHT || end == entries.size()) {
+                List<Manifest.Entry> range = List.copyOf(entries.subList(start, end));
+                parts.add(new ManifestPart(
+                        range,
+                        StatisticsUnion.computeAll(columns, Lists.transform(range, Manifest.Entry::statistics)),
+                        null));
+                start = end;
+                weight = 0;
+            }
+        }
+        return parts;
+    }
+
+    static ChunkStatistics computeUnion(List<ManifestPart> parts, Column column) {
+        return StatisticsUnion.computeColumn(column, Lists.transform(parts, ManifestPart::statistics));
+    }
+
+    boolean hasCapacityFor(List<Manifest.Entry> moreEntries) {
+        return Stream.concat(entries.stream(), moreEntries.stream())
+                        .mapToLong(ManifestPart::getWeight)
+                        .sum()
+                <= MAX_WEIGHT;
+    }
+
+    private static int getWeight(Manifest.Entry entry) {
+        return ENTRY_WEIGHT + entry.requestIds().size();
     }
 }

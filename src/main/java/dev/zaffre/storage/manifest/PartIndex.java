@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** A {@link ManifestPart}, indexed once for all table versions that have it. Split indexes start at 0. Thread-safe. */
 public final class PartIndex {
@@ -20,6 +21,8 @@ public final class PartIndex {
     private final Set<String> requestIds = new HashSet<>();
     private final List<Manifest.Entry> sampledEntries;
 
+    private final List<Manifest.Entry> compactionCandidates;
+    private final long[] sortedFileIds;
     private final int minWorkerCount;
 
     /** For each entry, and then the total. */
@@ -47,6 +50,9 @@ public final class PartIndex {
                 .filter(entry -> !entry.sample().splits().isEmpty())
                 .toList();
 
+        compactionCandidates = entries.stream().filter(Compaction::isCandidate).toList();
+        sortedFileIds =
+                entries.stream().mapToLong(Manifest.Entry::fileId).sorted().toArray();
         minWorkerCount = entries.stream()
                 .mapToInt(entry -> entry.workerIds().size())
                 .min()
@@ -95,6 +101,16 @@ public final class PartIndex {
 
     List<Manifest.Entry> listEntries(String workerId) {
         return entriesByWorkerId.getOrDefault(workerId, List.of());
+    }
+
+    List<Manifest.Entry> getCompactionCandidates() {
+        return compactionCandidates;
+    }
+
+    boolean containsAnyFile(Set<Long> fileIds) {
+        return fileIds.size() < sortedFileIds.length
+                ? fileIds.stream().anyMatch(id -> Arrays.binarySearch(sortedFileIds, id) >= 0)
+                : LongStream.of(sortedFileIds).anyMatch(fileIds::contains);
     }
 
     int getMinWorkerCount() {

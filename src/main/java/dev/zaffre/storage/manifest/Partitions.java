@@ -8,12 +8,14 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that Hive-style {@code column=value} directories add to the files below them. */
@@ -39,13 +41,28 @@ public final class Partitions {
         return values;
     }
 
+    /**
+     * Returns the type of each partition column of {@code fileNames}, by its name in any letter case. One that is VARCHAR among
+     * {@code knownColumns} stays so.
+     */
+    public static Map<String, Type> inferTypes(List<String> fileNames, List<Column> knownColumns) {
+        Map<String, Set<String>> valuesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (String fileName : fileNames) {
+            parseValues(fileName)
+                    .forEach((name, value) -> valuesByName
+                            .computeIfAbsent(name, _ -> new HashSet<>())
+                            .addAll(Stream.ofNullable(value).toList()));
+        }
+        Map<String, Type> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        valuesByName.forEach((name, values) -> types.put(name, inferType(values)));
+        knownColumns.stream()
+                .filter(column -> column.type().equals(Type.VARCHAR))
+                .forEach(column -> types.replace(column.name(), Type.VARCHAR));
+        return types;
+    }
+
     /** Returns BIGINT, BOOLEAN or DATE if every value is one, in one spelling, and otherwise VARCHAR. */
-    public static Type inferType(String columnName, List<String> fileNames) {
-        List<String> values = fileNames.stream()
-                .map(fileName -> parseValues(fileName).get(columnName))
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
+    private static Type inferType(Set<String> values) {
         if (values.isEmpty()) {
             return Type.VARCHAR;
         }
@@ -60,7 +77,9 @@ public final class Partitions {
 
     /** Returns the object that {@link JavaValues} describes. */
     public static @Nullable Object getValue(String fileName, Column column) {
-        return new Literal(column.type(), parseValues(fileName).get(column.name())).getValue();
+        Map<String, @Nullable String> values = parseValues(fileName);
+        String name = SchemaMerger.findName(values.keySet(), column.name()).orElse(column.name());
+        return new Literal(column.type(), values.get(name)).getValue();
     }
 
     private static String unescape(String text) {

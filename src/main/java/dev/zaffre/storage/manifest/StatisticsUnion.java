@@ -21,8 +21,13 @@ public final class StatisticsUnion {
     public static Map<String, ChunkStatistics> computeAll(
             List<Column> columns, List<Map<String, ChunkStatistics>> statistics) {
         Map<String, ChunkStatistics> unions = new LinkedHashMap<>();
-        columns.forEach(column -> unions.put(column.name(), compute(column.type(), selectColumn(statistics, column))));
+        columns.forEach(column -> unions.put(column.name(), computeColumn(column, statistics)));
         return unions;
+    }
+
+    /** Returns the union for {@code column}; the keys of {@code statistics} are column names. */
+    public static ChunkStatistics computeColumn(Column column, List<Map<String, ChunkStatistics>> statistics) {
+        return compute(column.type(), selectColumn(statistics, column));
     }
 
     /** Returns the value for {@code column} in each of {@code statistics}, whose keys are column names. */

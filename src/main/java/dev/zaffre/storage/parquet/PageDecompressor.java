@@ -66,13 +66,26 @@ final class PageDecompressor {
             case ZSTD -> ZstdDecompressor.create().decompress(source, target);
             case LZ4_RAW -> Lz4Decompressor.create().decompress(source, target);
             case BROTLI -> throw new ZaffreException(ErrorCode.UNSUPPORTED, "the codec BROTLI is not supported");
-            case UNCOMPRESSED, GZIP, LZO, LZ4 -> {
-                Slice result = ParquetCompressionUtils.decompress(
-                        new ParquetDataSourceId("page"), codec, Slices.wrappedBuffer(source.toArray(JAVA_BYTE)), (int)
-                                target.byteSize());
-                MemorySegment.copy(result.byteArray(), result.byteArrayOffset(), target, JAVA_BYTE, 0, result.length());
-                yield result.length();
-            }
+            case LZ4 -> decompressLz4(source, target);
+            case UNCOMPRESSED, GZIP, LZO -> decompressOnHeap(codec, source, target);
         };
+    }
+
+    /** Writers have used this codec for blocks with Hadoop's framing and without, and nothing in the file says which. */
+    private static int decompressLz4(MemorySegment source, MemorySegment target) throws IOException {
+        try {
+            return decompressOnHeap(CompressionCodec.LZ4, source, target);
+        } catch (IOException | RuntimeException _) {
+            return decompress(CompressionCodec.LZ4_RAW, source, target);
+        }
+    }
+
+    private static int decompressOnHeap(CompressionCodec codec, MemorySegment source, MemorySegment target)
+            throws IOException {
+        Slice result = ParquetCompressionUtils.decompress(
+                new ParquetDataSourceId("page"), codec, Slices.wrappedBuffer(source.toArray(JAVA_BYTE)), (int)
+                        target.byteSize());
+        MemorySegment.copy(result.byteArray(), result.byteArrayOffset(), target, JAVA_BYTE, 0, result.length());
+        return result.length();
     }
 }

@@ -33,7 +33,7 @@ final class ThriftReader {
             struct.read(new InterningProtocol(new TCompactProtocol(transport, maxLength, maxLength)));
             return struct;
         } catch (TException e) {
-            throw new IOException("a " + struct.getClass().getSimpleName() + " is malformed: " + e.getMessage(), e);
+            throw new IOException("a " + struct.getClass().getSimpleName() + " is malformed", e);
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.zaffre.storage.replica;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.IoErrors;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Response;
@@ -31,7 +32,7 @@ public record BlockingHandlers(Transport transport, Executor executor) {
         } catch (IOException e) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,
-                    "Storage error on " + transport.getSelf().nodeId() + ": " + e,
+                    "Storage error on " + transport.getSelf().nodeId() + ": " + IoErrors.describeError(e),
                     e);
         }
     }

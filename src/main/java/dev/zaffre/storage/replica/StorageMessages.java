@@ -19,9 +19,7 @@ public final class StorageMessages {
     /** To a worker: store these files durably, and report them. */
     public static final RequestType<FileCopies, Empty> COPY_FILES =
             new RequestType<>("storage.copy_files", FileCopies.class, Empty.class);
-    /** To a worker: store the files of a directory on its own machine. The response lists them, without a sample. */
-    public static final RequestType<DirectoryImport, Manifest> IMPORT_DIRECTORY =
-            new RequestType<>("storage.import_directory", DirectoryImport.class, Manifest.class);
+
     /** To a worker: return the statistics of splits that you hold. */
     public static final RequestType<SampleRequest, Sample> SAMPLE_SPLITS =
             new RequestType<>("storage.sample_splits", SampleRequest.class, Sample.class);
@@ -87,7 +85,4 @@ public final class StorageMessages {
 
     /** The request of {@link #PREPARE_CATALOG}. */
     public record Preparation(long previousGeneration, long generation, List<String> stripeIds) {}
-
-    /** The files below {@code directory}, which is absolute or relative to the node's directory, as a part of a table. */
-    public record DirectoryImport(String tableName, String directory) {}
 }

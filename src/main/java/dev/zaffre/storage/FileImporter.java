@@ -1,0 +1,97 @@
+package dev.zaffre.storage;
+
+import com.google.common.collect.Sets;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.storage.manifest.AppendPlacement;
+import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.CopySets;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.Holdings.Worker;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Starts the imports of table commands. Thread-safe. */
+final class FileImporter {
+    /** An append is not cut into smaller files than this to reach more workers. */
+    private static final long MIN_SLICE_ROW_COUNT = 1 << 19;
+
+    private final Map<String, AppendPlacement> placementsByTableName = new ConcurrentHashMap<>();
+    private final NodeAddress ownAddress;
+    private final StorageDirectory directory;
+    private final Holdings holdings;
+    private final WorkerCalls workerCalls;
+
+    FileImporter(NodeAddress ownAddress, StorageDirectory directory, Holdings holdings, WorkerCalls workerCalls) {
+        this.ownAddress = ownAddress;
+        this.directory = directory;
+        this.holdings = holdings;
+        this.workerCalls = workerCalls;
+    }
+
+    /** Starts the import of all files of a table. */
+    FileImport openTable(
+            String tableName, TableAdministration.Source source, List<String> clusteringKey, TableSet tables) {
+        CatalogState state = tables.getState();
+        List<Worker> workers = workerCalls.listEligibleWorkers(state.drainedWorkerIds());
+        int replicaCount =
+                source.replicaCount() > 0 ? source.replicaCount() : chooseReplicaCount(workers.size(), tables);
+        WorkerCalls.requireWorkers(replicaCount, workers.size());
+        ImportTarget target = new ImportTarget(
+                tableName, ImportOptions.forNewTable(clusteringKey), replicaCount, state.drainedWorkerIds());
+        return source.onWorkers()
+                ? openShards(target, source, state, workers)
+                : new CoordinatorImport(
+                        ownAddress,
+                        directory,
+                        workerCalls,
+                        target,
+                        openSource(target, source),
+                        files -> Holdings.createRing(workers).assignRoundRobin(files, replicaCount));
+    }
+
+    /** Starts the import of more files of {@code table}. */
+    FileImport openAppend(Manifest table, TableAdministration.Source source, CatalogState state) {
+        List<Worker> workers = workerCalls.listEligibleWorkers(state.drainedWorkerIds());
+        WorkerCalls.requireWorkers(table.replicaCount(), workers.size());
+        ImportTarget target = new ImportTarget(
+                table.schema().name(), ImportOptions.forAppend(table), table.replicaCount(), state.drainedWorkerIds());
+        if (source.onWorkers()) {
+            return openShards(target, source, state, workers);
+        }
+        SourceTable files = openSource(target, source);
+        AppendPlacement placement =
+                placementsByTableName.computeIfAbsent(target.tableName(), _ -> new AppendPlacement());
+        return new CoordinatorImport(
+                ownAddress,
+                directory,
+                workerCalls,
+                target,
+                files.sliceFiles(Math.max(MIN_SLICE_ROW_COUNT, files.getRowCount() / workers.size())),
+                manifest -> placement.assignWorkers(manifest, Holdings.createRing(workers), table.replicaCount()));
+    }
+
+    private static SourceTable openSource(ImportTarget target, TableAdministration.Source source) {
+        return SourceTable.open(target.tableName(), Path.of(source.directory()), target.options());
+    }
+
+    private ShardImport openShards(
+            ImportTarget target, TableAdministration.Source source, CatalogState state, List<Worker> workers) {
+        Set<String> expectedIds = Sets.union(Set.copyOf(state.workerIds()), Set.copyOf(WorkerCalls.getIds(workers)));
+        return new ShardImport(holdings, workerCalls, target, source.directory(), expectedIds);
+    }
+
+    /** Workers that are absent lower the default to 2, but not to 1. */
+    private static int chooseReplicaCount(int workerCount, TableSet tables) {
+        int usualCount = tables.listManifests().stream()
+                .mapToInt(Manifest::replicaCount)
+                .reduce(CopySets.getDefaultReplicaCount(workerCount), Math::max);
+        return Math.min(
+                usualCount,
+                Math.max(workerCount, Math.clamp(tables.getState().workerIds().size(), 1, 2)));
+    }
+}

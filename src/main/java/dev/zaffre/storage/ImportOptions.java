@@ -1,0 +1,45 @@
+package dev.zaffre.storage;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.SchemaMerger;
+import java.security.SecureRandom;
+import java.util.List;
+
+/**
+ * How Parquet files become files of a table.
+ *
+ * @param clusteringKey the columns by which the rows of each file are sorted
+ * @param knownColumns columns that the table has already, which decide how partition directories are read
+ * @param salt is mixed into the file ids unless it is 0, so that a table can have the same content twice
+ */
+public record ImportOptions(List<String> clusteringKey, List<Column> knownColumns, long salt) {
+    static ImportOptions forNewTable(List<String> clusteringKey) {
+        return new ImportOptions(clusteringKey, List.of(), 0);
+    }
+
+    static ImportOptions forAppend(Manifest table) {
+        return new ImportOptions(
+                table.clusteringKey(), Manifest.listStoredColumns(table.schema().columns()), createSalt());
+    }
+
+    static long createSalt() {
+        return new SecureRandom().nextLong() | 1;
+    }
+
+    /** Returns {@code clusteringKey} in the spelling of {@code columns}. Throws INVALID_REQUEST if they lack one of it. */
+    static List<String> resolveClusteringKey(String tableName, List<String> clusteringKey, List<Column> columns) {
+        List<String> names = Lists.transform(columns, Column::name);
+        return clusteringKey.stream()
+                .map(name -> SchemaMerger.findName(names, name)
+                        .orElseThrow(() -> new ZaffreException(
+                                ErrorCode.INVALID_REQUEST,
+                                "Cannot cluster table %s by '%s': its columns of a supported type are %s"
+                                        .formatted(tableName, name, names))))
+                .distinct()
+                .toList();
+    }
+}

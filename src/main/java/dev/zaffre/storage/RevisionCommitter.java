@@ -1,0 +1,63 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.ManifestRevision;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Commits changes of some files of a table, and derives them again after a conflict. Thread-safe. */
+final class RevisionCommitter {
+    private static final int MAX_FAILURE_COUNT = 5;
+
+    /** Derives a change from the latest {@code table}, which is one of {@code tables}. */
+    interface Reviser {
+        ManifestRevision reviseTable(TableSet tables, TableVersion table);
+    }
+
+    /** The changes of one coordinator wait for each other instead of conflicting, so that none of them starves. */
+    private final Map<String, Lock> locksByTableName = new ConcurrentHashMap<>();
+
+    private final WorkerCalls workerCalls;
+
+    RevisionCommitter(WorkerCalls workerCalls) {
+
+        this.workerCalls = workerCalls;
+    }
+
+    /** Blocks until a revision is confirmed or is empty, and returns it. */
+    ManifestRevision commitRevision(CatalogChange change, String tableName, Reviser reviser) throws IOException {
+        Lock lock = locksByTableName.computeIfAbsent(tableName, _ -> new ReentrantLock(true));
+        lock.lock();
+        try {
+            int failureCount = 0;
+            while (true) {
+                TableSet base = change.readLatestTables();
+                TableVersion table = base.getReadableTable(tableName);
+                ManifestRevision revision;
+                try {
+                    revision = reviser.reviseTable(base, table);
+                } catch (ZaffreException e) {
+                    // A change on another coordinator may have removed a file that the reviser read.
+                    if (++failureCount == MAX_FAILURE_COUNT
+                            || change.readLatestTables()
+                                    .getReadableTable(tableName)
+                                    .equals(table)) {
+                        throw e;
+                    }
+                    continue;
+                }
+                revision.reassignNewFiles(entries ->
+                        workerCalls.evacuateFiles(entries, base.getState().drainedWorkerIds()));
+                if (revision.isEmpty()
+                        || change.commitTable(base, table.getManifest().schema().name(), revision.createManifest())) {
+                    return revision;
+                }
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+}

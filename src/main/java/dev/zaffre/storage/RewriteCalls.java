@@ -1,0 +1,91 @@
+package dev.zaffre.storage;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.FileRewriter.Outputs;
+import dev.zaffre.storage.FileRewriter.Rewrite;
+import dev.zaffre.storage.manifest.FileSample;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.Holdings.Worker;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Has workers rewrite files of a table, and replicates the new files. Its methods block. Thread-safe. */
+final class RewriteCalls {
+    /** A worker bounds its own concurrency; this bounds the threads of the coordinator. */
+    private static final int MAX_CONCURRENT_REWRITE_COUNT = 256;
+
+    private final Holdings holdings;
+    private final WorkerCalls workerCalls;
+
+    RewriteCalls(Holdings holdings, WorkerCalls workerCalls) {
+        this.holdings = holdings;
+        this.workerCalls = workerCalls;
+    }
+
+    /**
+     * Rewrites each of {@code inputGroups} without the rows of {@code removal}, and returns the completed calls in the same
+     * order. A new file is durable on the workers of its last input, or on others in place of the absent ones.
+     */
+    List<CompletableFuture<Outputs>> rewriteFiles(
+            TableVersion table,
+            List<List<Manifest.Entry>> inputGroups,
+            PlanNode.@Nullable Scan removal,
+            Set<String> drainedWorkerIds) {
+        Manifest manifest = table.getManifest();
+        List<Column> columns = Manifest.listStoredColumns(manifest.schema().columns());
+        double samplingRate = FileSample.computeRate(table.getAllSplits().size());
+        try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_REWRITE_COUNT)) {
+            return inputGroups.stream()
+                    .map(inputs -> new Rewrite(inputs, columns, manifest.clusteringKey(), removal, samplingRate))
+                    .map(request -> CompletableFuture.supplyAsync(
+                            () -> workerCalls.repeatAfterWorkerLoss(
+                                    drainedWorkerIds, workers -> rewriteAndReplicate(request, workers)),
+                            executor))
+                    .toList();
+        }
+    }
+
+    /** Tries each worker that holds every input, because a copy may be damaged or a disk full. */
+    private Outputs rewriteAndReplicate(Rewrite request, List<Worker> workers) {
+        Manifest.Entry last = request.inputs().getLast();
+        ZaffreException failure =
+                new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No live worker has a copy of " + last.name());
+        for (Worker holder : listHolders(request.inputs())) {
+            try {
+                Outputs outputs = workerCalls
+                        .callWorkers(List.of(holder), FileRewriter.REWRITE_FILES, _ -> request)
+                        .getFirst();
+                List<Manifest.Entry> assigned =
+                        Lists.transform(outputs.entries(), entry -> entry.withWorkerIds(last.workerIds()));
+                return new Outputs(
+                        outputs.isUnchanged(),
+                        workerCalls.storeReplicas(
+                                assigned, workers, _ -> List.of(holder.report().address())));
+            } catch (ZaffreException e) {
+                failure = e;
+            }
+        }
+        throw failure;
+    }
+
+    /** The first assigned worker comes first, because the first copies are spread evenly. */
+    private List<Worker> listHolders(List<Manifest.Entry> inputs) {
+        Manifest.Entry last = inputs.getLast();
+        return holdings.listHolders(last.fileId()).stream()
+                .filter(worker -> inputs.stream()
+                        .allMatch(input -> holdings.getHolders(input.fileId()).contains(worker.id())))
+                .sorted(Comparator.comparing(
+                        worker -> !worker.id().equals(last.workerIds().getFirst())))
+                .toList();
+    }
+}

@@ -1,0 +1,127 @@
+package dev.zaffre.storage;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.TableAdministration.Deletion;
+import dev.zaffre.storage.TableAdministration.RowCounts;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.manifest.ContentHash;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestRevision;
+import dev.zaffre.storage.manifest.SchemaMerger;
+import java.io.IOException;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/** Appends and deletes rows. Concurrent changes have the effect of running one after another. Its methods block. Thread-safe. */
+final class RowWriter {
+    private static final RowCounts REPEAT = new RowCounts(0, 0, true);
+
+    private final FileImporter importer;
+    private final RewriteCalls rewriteCalls;
+    private final RevisionCommitter committer;
+
+    RowWriter(FileImporter importer, RewriteCalls rewriteCalls, RevisionCommitter committer) {
+        this.importer = importer;
+        this.rewriteCalls = rewriteCalls;
+        this.committer = committer;
+    }
+
+    RowCounts deleteRows(Deletion request, CatalogChange change) throws IOException {
+        TableSet tables = change.readLatestTables();
+        TableVersion table = tables.getReadableTable(request.tableName());
+        RowRemoval removal = new RowRemoval(rewriteCalls, request.predicate());
+        removal.rewriteInAdvance(tables, table);
+        ManifestRevision revision =
+                committer.commitRevision(change, table.getManifest().schema().name(), removal::removeRows);
+        return new RowCounts(0, revision.getRemovedRowCount(), false);
+    }
+
+    RowCounts appendRows(Append request, CatalogChange change) throws IOException {
+        TableSet tables = change.readLatestTables();
+        TableVersion table = tables.getReadableTable(request.tableName());
+        checkOptions(request, table.getManifest());
+        Supplier<FileImport> files =
+                Suppliers.memoize(() -> importer.openAppend(table.getManifest(), request.source(), tables.getState()));
+        RowRemoval removal = new RowRemoval(rewriteCalls, request.predicate());
+        removal.planPredicate(tables, table);
+        String requestId = computeRequestId(request, files);
+        if (table.getIndex().hasRequest(requestId)) {
+            return REPEAT;
+        }
+        Manifest stored = files.get().storeFiles(table.getAllSplits().size());
+        requireCommonColumn(table.getManifest().schema(), stored);
+        Manifest appended = stored.withEntries(stored.entries().stream()
+                .filter(entry -> entry.countRows() > 0)
+                .map(entry -> entry.withRequestIds(List.of(requestId)))
+                .toList());
+        TableSet latest = change.readLatestTables();
+        removal.rewriteInAdvance(latest, latest.getReadableTable(request.tableName()));
+        ManifestRevision committed =
+                committer.commitRevision(change, stored.schema().name(), (base, baseTable) -> {
+                    if (baseTable.getIndex().hasRequest(requestId)) {
+                        return new ManifestRevision(baseTable.getIndex());
+                    }
+                    ManifestRevision revision = removal.removeRows(base, baseTable);
+                    revision.appendFiles(appended);
+                    return revision;
+                });
+        return committed.isEmpty()
+                ? REPEAT
+                : new RowCounts(stored.schema().rowCount(), committed.getRemovedRowCount(), false);
+    }
+
+    /** An explicit id does not read the files, so that a repeat succeeds after they were removed. */
+    private static String computeRequestId(Append request, Supplier<FileImport> files) {
+        return ContentHash.compute(
+                request.requestId() != null
+                        ? "id " + request.requestId()
+                        : "files " + new TreeSet<>(files.get().getSourceFileIds())
+                                + requireNonNullElse(request.predicate(), ""));
+    }
+
+    private static void checkOptions(Append request, Manifest table) {
+        Source source = request.source();
+        String name = table.schema().name();
+        if (request.requestId() != null && request.requestId().isBlank()) {
+            throw new ZaffreException(ErrorCode.INVALID_REQUEST, "--request-id must not be empty");
+        }
+        if (source.replicaCount() > 0 && source.replicaCount() != table.replicaCount()) {
+            throw createOptionError(name, "--replicas " + table.replicaCount());
+        }
+        List<Column> columns = Manifest.listStoredColumns(table.schema().columns());
+        if (source.clusteringKey() != null
+                && !ImportOptions.resolveClusteringKey(name, source.clusteringKey(), columns)
+                        .equals(table.clusteringKey())) {
+            throw createOptionError(name, "--cluster-by '" + String.join(",", table.clusteringKey()) + "'");
+        }
+    }
+
+    private static ZaffreException createOptionError(String tableName, String option) {
+        return new ZaffreException(
+                ErrorCode.INVALID_REQUEST,
+                "Table %s has %s, which only `table replace` changes".formatted(tableName, option));
+    }
+
+    /** Files that have none of the table's columns are taken for those of another table. */
+    private static void requireCommonColumn(TableSchema table, Manifest files) {
+        List<String> tableNames = Lists.transform(table.columns(), TableColumn::name);
+        List<String> names = Lists.transform(files.schema().columns(), TableColumn::name);
+        if (names.stream()
+                .allMatch(name -> SchemaMerger.findName(tableNames, name).isEmpty())) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The files have the columns %s, and none of those of table %s: %s"
+                            .formatted(names, table.name(), tableNames));
+        }
+    }
+}

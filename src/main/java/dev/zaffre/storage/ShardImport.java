@@ -1,0 +1,153 @@
+package dev.zaffre.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.Partitions;
+import dev.zaffre.storage.manifest.StagingDirectory;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.replica.FileStore;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.Holdings.Worker;
+import dev.zaffre.transport.RequestType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Imports a directory from the machine of each worker. The workers convert their files, and copy them to each other. */
+final class ShardImport implements FileImport {
+    /** To a worker: store the files of a directory on its own machine. */
+    static final RequestType<DirectoryImport, Shard> IMPORT_DIRECTORY =
+            new RequestType<>("storage.import_directory", DirectoryImport.class, Shard.class);
+
+    /** The files below {@code directory}, which is absolute or relative to the node's directory, as a part of a table. */
+    record DirectoryImport(String tableName, String directory, ImportOptions options) {}
+
+    /** The files that one worker has stored, without a sample, and the ids of the Parquet files that they were made of. */
+    record Shard(Manifest manifest, Set<Long> sourceFileIds) {}
+
+    private final Holdings holdings;
+    private final WorkerCalls workerCalls;
+    private final ImportTarget target;
+    private final Shard merged;
+
+    /** Blocks until each worker has stored its own files. Each of {@code expectedWorkerIds} must take part. */
+    ShardImport(
+            Holdings holdings,
+            WorkerCalls workerCalls,
+            ImportTarget target,
+            String directory,
+            Set<String> expectedWorkerIds) {
+        this.holdings = holdings;
+        this.workerCalls = workerCalls;
+        this.target = target;
+        merged = workerCalls.repeatAfterWorkerLoss(target.drainedWorkerIds(), workers -> {
+            WorkerCalls.requireWorkers(target.replicaCount(), workers.size());
+            List<Shard> shards = importShards(workers, directory, target.options());
+            ShardMerger merger = new ShardMerger(WorkerCalls.getIds(workers), Lists.transform(shards, Shard::manifest));
+            merger.requireEveryShard(expectedWorkerIds);
+            return new Shard(
+                    merger.mergeShards(Holdings.createRing(workers), target.replicaCount()),
+                    shards.stream()
+                            .flatMap(shard -> shard.sourceFileIds().stream())
+                            .collect(Collectors.toSet()));
+        });
+    }
+
+    /** Handles {@link #IMPORT_DIRECTORY} on a worker. */
+    static Shard storeShard(DirectoryImport request, Path nodeDirectory, FileStore files) throws IOException {
+        SourceTable source =
+                SourceTable.open(request.tableName(), nodeDirectory.resolve(request.directory()), request.options());
+        try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
+            SourceTable converted = source.convert(staging);
+            for (SourceFile file : converted.getFiles()) {
+                files.writeCopy(file.index(), file::writeContent);
+            }
+            // The coordinator requests the sample when it knows the size of the table.
+            return new Shard(converted.createManifest(Integer.MAX_VALUE), source.getFileIds());
+        }
+    }
+
+    @Override
+    public List<Column> getColumns() {
+        return Manifest.listStoredColumns(merged.manifest().schema().columns());
+    }
+
+    @Override
+    public Set<Long> getSourceFileIds() {
+        return merged.sourceFileIds();
+    }
+
+    @Override
+    public Manifest storeFiles(long tableSplitCount) {
+        List<Manifest.Entry> entries = merged.manifest().entries();
+        Map<Long, Manifest.Entry> entriesByFileId = Maps.uniqueIndex(entries, Manifest.Entry::fileId);
+        return workerCalls.repeatAfterWorkerLoss(target.drainedWorkerIds(), workers -> {
+            Manifest stored = merged.manifest()
+                    .withEntries(workerCalls.storeReplicas(
+                            entries, workers, fileId -> listSources(requireNonNull(entriesByFileId.get(fileId)))));
+            Map<String, Worker> workersById = Maps.uniqueIndex(workers, Worker::id);
+            return new StatisticsCollector(
+                            workerCalls,
+                            stored,
+                            entry -> requireNonNull(
+                                    workersById.get(entry.workerIds().getFirst())))
+                    .addSample(tableSplitCount);
+        });
+    }
+
+    /** A worker infers the type of a partition column from its own values, so the import is repeated if all of them need VARCHAR. */
+    private List<Shard> importShards(List<Worker> workers, String directory, ImportOptions options) {
+        DirectoryImport request = new DirectoryImport(target.tableName(), directory, options);
+        List<Shard> shards = workerCalls.callWorkers(workers, IMPORT_DIRECTORY, _ -> request);
+        Map<String, Type> types = inferPartitionTypes(shards, options);
+        List<Column> textColumns = shards.stream()
+                .flatMap(shard -> inferPartitionTypes(List.of(shard), options).entrySet().stream())
+                .filter(column ->
+                        !column.getValue().equals(Type.VARCHAR) && Type.VARCHAR.equals(types.get(column.getKey())))
+                .map(column -> new Column(column.getKey(), Type.VARCHAR))
+                .distinct()
+                .toList();
+        List<Column> knownColumns = Stream.concat(options.knownColumns().stream(), textColumns.stream())
+                .toList();
+        return textColumns.isEmpty()
+                ? shards
+                : importShards(
+                        workers, directory, new ImportOptions(options.clusteringKey(), knownColumns, options.salt()));
+    }
+
+    private static Map<String, Type> inferPartitionTypes(List<Shard> shards, ImportOptions options) {
+        return Partitions.inferTypes(
+                shards.stream()
+                        .flatMap(shard -> shard.manifest().entries().stream())
+                        .map(Manifest.Entry::name)
+                        .toList(),
+                options.knownColumns());
+    }
+
+    /** Returns the worker that imported a file or, if that is lost, any others that have it. */
+    private List<NodeAddress> listSources(Manifest.Entry imported) {
+        String importerId = imported.workerIds().getFirst();
+        Worker importer = holdings.findWorker(importerId);
+        List<NodeAddress> sources = importer != null && importer.connection().isOpen()
+                ? List.of(importer.report().address())
+                : holdings.listSources(imported.fileId());
+        if (sources.isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    importerId + " was lost with the only copy of " + imported.name() + "; no table was changed");
+        }
+        return sources;
+    }
+}

@@ -1,0 +1,55 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.Holdings;
+import java.util.function.Supplier;
+
+/** Connects the parts with which a coordinator changes tables. Thread-safe. */
+final class TableChanges {
+    private final Supplier<CatalogChange> beginChange;
+    private final TableWriter tables;
+    private final RowWriter rows;
+    private final TableMaintenance maintenance;
+
+    TableChanges(
+            NodeAddress ownAddress,
+            StorageDirectory directory,
+            TablePins pins,
+            Holdings holdings,
+            Supplier<CatalogChange> beginChange) {
+        this.beginChange = beginChange;
+        WorkerCalls workerCalls = new WorkerCalls(holdings);
+        FileImporter importer = new FileImporter(ownAddress, directory, holdings, workerCalls);
+        RewriteCalls rewriteCalls = new RewriteCalls(holdings, workerCalls);
+        RevisionCommitter committer = new RevisionCommitter(workerCalls);
+        tables = new TableWriter(importer, workerCalls);
+        rows = new RowWriter(importer, rewriteCalls, committer);
+        maintenance = new TableMaintenance(pins, holdings, rewriteCalls, committer, beginChange);
+    }
+
+    /** Handles the changes of {@link TableAdministration}. */
+    void registerHandlers(BlockingHandlers handlers, Supplier<TableAdministration.TableList> listTables) {
+        handlers.register(TableAdministration.CHANGE_TABLE, (_, request) -> {
+            try (CatalogChange change = beginChange.get()) {
+                tables.applyChange(request, change);
+            }
+            return listTables.get();
+        });
+        handlers.register(TableAdministration.APPEND_ROWS, (_, request) -> {
+            try (CatalogChange change = beginChange.get()) {
+                return rows.appendRows(request, change);
+            }
+        });
+        handlers.register(TableAdministration.DELETE_ROWS, (_, request) -> {
+            try (CatalogChange change = beginChange.get()) {
+                return rows.deleteRows(request, change);
+            }
+        });
+    }
+
+    TableMaintenance getMaintenance() {
+        return maintenance;
+    }
+}

@@ -1,0 +1,115 @@
+package dev.zaffre.storage;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.zaffre.storage.FileRewriter.Outputs;
+import dev.zaffre.storage.manifest.Compaction;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestIndex;
+import dev.zaffre.storage.manifest.ManifestRevision;
+import dev.zaffre.storage.replica.Holdings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link Compaction} of every table in the background. A new version has the same rows as the previous one. */
+final class TableMaintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintenance.class);
+
+    /** The pause after a round is this many times its duration, which leaves most of a worker's core to queries. */
+    private static final int IDLE_FACTOR = 3;
+
+    /** A file whose rewrite failed is skipped for a time, so that it does not block the other files of its worker. */
+    private final Cache<Long, Boolean> failedFileIds =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+
+    private final TablePins pins;
+    private final Holdings holdings;
+    private final RewriteCalls rewriteCalls;
+    private final RevisionCommitter committer;
+    private final Supplier<CatalogChange> beginChange;
+
+    TableMaintenance(
+            TablePins pins,
+            Holdings holdings,
+            RewriteCalls rewriteCalls,
+            RevisionCommitter committer,
+            Supplier<CatalogChange> beginChange) {
+        this.pins = pins;
+        this.holdings = holdings;
+        this.rewriteCalls = rewriteCalls;
+        this.committer = committer;
+        this.beginChange = beginChange;
+    }
+
+    /** Runs a round at most every {@code interval} while {@code isResponsible}, until the thread is interrupted. */
+    void runRounds(Duration interval, BooleanSupplier isResponsible) {
+        try {
+            while (true) {
+                Thread.sleep(interval);
+                Stopwatch stopwatch = Stopwatch.createStarted();
+                if (isResponsible.getAsBoolean()) {
+                    TableSet tables = pins.getCurrent();
+                    tables.listTables()
+                            .forEach(table ->
+                                    compactTable(table, tables.getState().drainedWorkerIds()));
+                }
+                Thread.sleep(stopwatch.elapsed().multipliedBy(IDLE_FACTOR).minus(interval));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void compactTable(TableVersion table, Set<String> drainedWorkerIds) {
+        String name = table.getManifest().schema().name();
+        List<List<Manifest.Entry>> inputGroups = Compaction.selectInputs(table.getIndex(), this::isReadable);
+        if (inputGroups.isEmpty()) {
+            return;
+        }
+        try (CatalogChange change = beginChange.get()) {
+            List<CompletableFuture<Outputs>> rewrites =
+                    rewriteCalls.rewriteFiles(table, inputGroups, null, drainedWorkerIds);
+            committer.commitRevision(
+                    change, name, (_, latest) -> replaceInputs(latest.getIndex(), inputGroups, rewrites));
+        } catch (IOException | RuntimeException e) {
+            LOGGER.warn("Cannot compact table {} now: {}", name, e.toString());
+        }
+    }
+
+    /** Discards a rewrite if another change has meanwhile removed or moved one of its inputs. */
+    private ManifestRevision replaceInputs(
+            ManifestIndex table, List<List<Manifest.Entry>> inputGroups, List<CompletableFuture<Outputs>> rewrites) {
+        ManifestRevision revision = new ManifestRevision(table);
+        for (int index = 0; index < rewrites.size(); index++) {
+            List<Manifest.Entry> inputs = inputGroups.get(index);
+            CompletableFuture<Outputs> rewrite = rewrites.get(index);
+            if (!inputs.stream().allMatch(input -> input.equals(table.findEntry(input.fileId())))) {
+                continue;
+            }
+            if (rewrite.isCompletedExceptionally()) {
+                inputs.forEach(input -> failedFileIds.put(input.fileId(), true));
+                LOGGER.warn(
+                        "Cannot rewrite {}: {}",
+                        inputs.getLast().name(),
+                        rewrite.exceptionNow().getMessage());
+            } else {
+                revision.replaceFiles(inputs, rewrite.resultNow().entries());
+            }
+        }
+        return revision;
+    }
+
+    private boolean isReadable(Manifest.Entry entry) {
+        return failedFileIds.getIfPresent(entry.fileId()) == null
+                && holdings.getHolders(entry.fileId())
+                        .contains(entry.workerIds().getFirst());
+    }
+}

@@ -1,0 +1,95 @@
+package dev.zaffre.storage.manifest;
+
+import dev.zaffre.columnar.Column;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/** Builds the next version of a table, and visits only the parts of its manifest that change. Not thread-safe. */
+public final class ManifestRevision {
+    private final ManifestIndex base;
+    private final Map<Long, List<Manifest.Entry>> replacementsByFileId = new HashMap<>();
+    private final List<Manifest> sources = new ArrayList<>();
+    private long removedRowCount;
+
+    public ManifestRevision(ManifestIndex base) {
+        this.base = base;
+        sources.add(base.getManifest());
+    }
+
+    /** Puts {@code outputs}, which have some or all of the rows of {@code inputs}, at the position of the last input. */
+    public void replaceFiles(List<Manifest.Entry> inputs, List<Manifest.Entry> outputs) {
+        inputs.forEach(input -> replacementsByFileId.put(input.fileId(), List.of()));
+        replacementsByFileId.put(inputs.getLast().fileId(), outputs);
+        removedRowCount += Manifest.countRows(inputs) - Manifest.countRows(outputs);
+    }
+
+    /** Adds the columns of {@code files}, and its entries at the end of the table. Call it at most once. */
+    public void appendFiles(Manifest files) {
+        sources.add(files);
+    }
+
+    /** Replaces each list of new entries by the same files, with the workers that {@code assignWorkers} gives them. */
+    public void reassignNewFiles(UnaryOperator<List<Manifest.Entry>> assignWorkers) {
+        replacementsByFileId.replaceAll((_, outputs) -> assignWorkers.apply(outputs));
+        sources.subList(1, sources.size()).replaceAll(files -> files.withEntries(assignWorkers.apply(files.entries())));
+    }
+
+    public long getRemovedRowCount() {
+        return removedRowCount;
+    }
+
+    public boolean isEmpty() {
+        return replacementsByFileId.isEmpty() && sources.size() == 1;
+    }
+
+    /** Throws DATA_CORRUPT if the schema of the appended files conflicts with the table's. */
+    public Manifest createManifest() {
+        Manifest previous = base.getManifest();
+        MergedSchema merged = new MergedSchema(sources, List.of(" (stored)", " (appended)"));
+        List<Manifest.Entry> appended = sources.stream()
+                .skip(1)
+                .flatMap(files -> files.entries().stream())
+                .map(merged::renameColumns)
+                .toList();
+        List<ManifestPart> parts = createParts(appended, merged.getColumns());
+        long rowCount = previous.schema().rowCount() - removedRowCount + Manifest.countRows(appended);
+        return new Manifest(
+                merged.createSchema(ContentHash.compute(UUID.randomUUID().toString()), parts, rowCount),
+                previous.replicaCount(),
+                previous.clusteringKey(),
+                previous.isModified() || removedRowCount > 0 || sources.size() > 1,
+                parts);
+    }
+
+    private List<ManifestPart> createParts(List<Manifest.Entry> appended, List<Column> columns) {
+        List<ManifestPart> parts = new ArrayList<>();
+        List<Manifest.Entry> pending = new ArrayList<>();
+        for (PartIndex part : base.getParts()) {
+            if (part.containsAnyFile(replacementsByFileId.keySet())) {
+                part.getPart()
+                        .entries()
+                        .forEach(entry ->
+                                pending.addAll(replacementsByFileId.getOrDefault(entry.fileId(), List.of(entry))));
+            } else {
+                flushEntries(pending, columns, parts);
+                parts.add(part.getPart());
+            }
+        }
+        pending.addAll(appended);
+        flushEntries(pending, columns, parts);
+        return List.copyOf(parts);
+    }
+
+    /** Moves {@code pending} to the end of {@code parts}, and into the last part if it fits, so that parts stay large. */
+    private static void flushEntries(List<Manifest.Entry> pending, List<Column> columns, List<ManifestPart> parts) {
+        if (!pending.isEmpty() && !parts.isEmpty() && parts.getLast().hasCapacityFor(pending)) {
+            pending.addAll(0, parts.removeLast().entries());
+        }
+        parts.addAll(ManifestPart.partitionEntries(pending, columns));
+        pending.clear();
+    }
+}
