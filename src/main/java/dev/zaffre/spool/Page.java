@@ -9,4 +9,9 @@ public record Page(long offset, long rowCount, boolean endOfResults, boolean inM
     public long getNextOffset() {
         return offset + rowCount;
     }
+
+    /** Returns the part of this page that starts at {@code row}. */
+    public Page skipTo(long row) {
+        return new Page(row, getNextOffset() - row, endOfResults, inMemory);
+    }
 }

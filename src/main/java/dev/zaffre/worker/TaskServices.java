@@ -5,4 +5,10 @@ import dev.zaffre.exchange.PeerMonitor;
 import dev.zaffre.transport.Transport;
 
 /** What all attempts on a worker share. */
-record TaskServices(Transport transport, TaskHost host, DataServices data, PeerMonitor monitor, ScanTimer scanTimer) {}
+record TaskServices(
+        Transport transport,
+        TaskHost host,
+        DataServices data,
+        PeerMonitor monitor,
+        ScanTimer scanTimer,
+        LargePlans largePlans) {}

@@ -54,7 +54,8 @@ public final class Worker implements Node {
                 host,
                 services,
                 new PeerMonitor(transport, peerTimeout, configuration.get(DispatchSettings.LEASE_TIMEOUT)),
-                scanTimer));
+                scanTimer,
+                new LargePlans(Runtime.getRuntime().maxMemory() / 8, threadCount)));
         transport.start();
 
         Duration heartbeatInterval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);

@@ -37,6 +37,7 @@ final class WorkerAttempt {
     private final CompletableFuture<WorkerView> view;
     private final CompletableFuture<Void> ownAcknowledgement = new CompletableFuture<>();
     private final CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
+    private final CompletableFuture<Void> releaseStart = new CompletableFuture<>();
     private final CompletableFuture<Void> retentionEnd = new CompletableFuture<>();
 
     /** Passes the start on, and then starts the tasks. Neither waits unless the view or its files have to be fetched. */
@@ -47,9 +48,9 @@ final class WorkerAttempt {
         peers = new AttemptPeers(start.attemptId(), coordinator.getConnection(), services.monitor());
         view = coordinator.getView(start.viewId());
         tree = view.thenApply(members -> forwardStart(spec, members));
-        // A batch of starts leaves for the children before any of its tasks competes for this worker's CPU.
-        Executor executor = start.batched() ? parent.getEventLoop() : Runnable::run;
-        tasks = tree.thenComposeAsync(_ -> startTasks(AttemptSpec.decode(spec), view.join()), executor);
+        Executor executor = selectExecutor(spec);
+        tasks = tree.thenComposeAsync(
+                _ -> startTasks(decodeSpec(spec), view.join(), isLarge(spec) ? executor : Runnable::run), executor);
         var _ = tasks.exceptionally(failure -> {
             acknowledgement.completeExceptionally(failure);
             return null;
@@ -78,6 +79,7 @@ final class WorkerAttempt {
 
     /** Returns a future that completes when the memory is free here and on all workers below. */
     CompletableFuture<Usage> release() {
+        releaseStart.complete(null);
         peers.close();
         if (!acknowledgement.isDone()) {
             acknowledgement.completeExceptionally(new ZaffreException(
@@ -94,6 +96,25 @@ final class WorkerAttempt {
                     return Usage.NONE;
                 });
         return addUsageOfChildren(ControlMessages.RELEASE, own);
+    }
+
+    private static boolean isLarge(byte[] spec) {
+        return spec.length >= LargePlans.MIN_ENCODED_SIZE;
+    }
+
+    private Executor selectExecutor(byte[] spec) {
+        if (isLarge(spec)) {
+            return services.largePlans().getExecutor();
+        }
+        // A batch of starts leaves for the children before any of its tasks competes for this worker's CPU.
+        return start.batched() ? parent.getEventLoop() : Runnable::run;
+    }
+
+    private AttemptSpec decodeSpec(byte[] spec) {
+        if (isLarge(spec)) {
+            services.largePlans().reserveHeap(spec.length, releaseStart);
+        }
+        return AttemptSpec.decode(spec);
     }
 
     private DispatchTree forwardStart(byte[] spec, WorkerView view) {
@@ -129,20 +150,25 @@ final class WorkerAttempt {
         return DispatchTree.sumUsage(List.of(own, tree.thenCompose(children -> children.collectUsage(type))));
     }
 
-    private CompletableFuture<LocalAttempt> startTasks(AttemptSpec spec, WorkerView view) {
+    private CompletableFuture<LocalAttempt> startTasks(AttemptSpec spec, WorkerView view, Executor executor) {
         BackupSpec backup = spec.backup();
         RetainedOutputs primaryOutputs =
                 services.host().getRetainedOutputs(backup == null ? start.attemptId() : backup.primaryAttemptId());
         return AttemptInputs.fetchInputs(spec, view, services.data().storage(), primaryOutputs.isOpen())
-                .thenApply(inputs -> {
-                    List<TaskGroup> groups =
-                            spec.createLayout().listGroups(view.getOwnIndex(), inputs, spec.boundsByFragment());
-                    OutputRetention retention = spec.retainsOutputs() ? retainOutputs(groups, primaryOutputs) : null;
-                    LocalAttempt attempt = startGroups(groups, spec, view, retention);
-                    var _ = (retention == null ? CompletableFuture.completedFuture(null) : retention.whenSourcesEnd())
-                            .thenRun(() -> ownAcknowledgement.complete(null));
-                    return attempt;
-                });
+                .thenApplyAsync(
+                        inputs -> {
+                            List<TaskGroup> groups =
+                                    spec.createLayout().listGroups(view.getOwnIndex(), inputs, spec.boundsByFragment());
+                            OutputRetention retention =
+                                    spec.retainsOutputs() ? retainOutputs(groups, primaryOutputs) : null;
+                            LocalAttempt attempt = startGroups(groups, spec, view, retention);
+                            var _ = (retention == null
+                                            ? CompletableFuture.completedFuture(null)
+                                            : retention.whenSourcesEnd())
+                                    .thenRun(() -> ownAcknowledgement.complete(null));
+                            return attempt;
+                        },
+                        executor);
     }
 
     private OutputRetention retainOutputs(List<TaskGroup> groups, RetainedOutputs primaryOutputs) {

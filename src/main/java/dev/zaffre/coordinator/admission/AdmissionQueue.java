@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * owner within its fair share of the soft limit does not wait for those above theirs, up to the hard limit. Thread-safe.
  */
 public final class AdmissionQueue {
-    private final Duration permitTimeout;
+    private final @Nullable Duration permitTimeout;
 
     @GuardedBy("this")
     private final FairQueue<Permit> waitingPermits = new FairQueue<>();
@@ -36,8 +36,8 @@ public final class AdmissionQueue {
     @GuardedBy("this")
     private int hardLimit;
 
-    /** A permit that is held for longer than {@code permitTimeout} no longer counts toward the limits. */
-    AdmissionQueue(Duration permitTimeout) {
+    /** A permit that is held for longer than {@code permitTimeout}, if there is one, no longer counts toward the limits. */
+    AdmissionQueue(@Nullable Duration permitTimeout) {
         this.permitTimeout = permitTimeout;
     }
 
@@ -159,7 +159,9 @@ public final class AdmissionQueue {
         }
 
         private void notifyHolder() {
-            var _ = release.completeOnTimeout(null, permitTimeout.toNanos(), TimeUnit.NANOSECONDS);
+            if (permitTimeout != null) {
+                var _ = release.completeOnTimeout(null, permitTimeout.toNanos(), TimeUnit.NANOSECONDS);
+            }
             grant.complete(null);
         }
     }

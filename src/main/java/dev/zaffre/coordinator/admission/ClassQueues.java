@@ -23,11 +23,15 @@ public final class ClassQueues {
     /** A retry that an unresponsive worker delays blocks the others for no longer than this. */
     private static final Duration RETRY_PERMIT_TIMEOUT = Duration.ofMillis(300);
 
+    /** This many queries have a thread while they wait for their images and their first permit. The rest have none. */
+    private static final int MAX_STARTING_COUNT = 256;
+
     private static final long MIN_BACKOFF_MILLIS = 20;
 
     private final int minRunningCount;
     private final int maxMultiplier;
     private final Duration maxWait;
+    private final AdmissionQueue starts = new AdmissionQueue(null);
     private final AdmissionQueue runs = new AdmissionQueue(RUN_PERMIT_TIMEOUT);
     private final AdmissionQueue retries = new AdmissionQueue(RETRY_PERMIT_TIMEOUT);
 
@@ -36,18 +40,24 @@ public final class ClassQueues {
         this.maxMultiplier = maxMultiplier;
         this.minRunningCount = minRunningCount;
         this.maxWait = maxWait;
+        starts.setLimits(MAX_STARTING_COUNT, 2 * MAX_STARTING_COUNT);
         retries.setLimits(1, 1);
     }
 
     /** Throws BUSY if a query of {@code owner} would wait for its permit for longer than {@code maxWait}. */
     public void checkCapacity(QueryOwner owner) {
-        Duration wait = runs.estimateWait(owner);
+        Duration wait =
+                starts.estimateWait(owner).plus(runs.estimateWait(owner)).plus(retries.estimateWait(owner));
         if (wait.compareTo(maxWait) > 0) {
             throw new ZaffreException(
                     ErrorCode.BUSY,
                     "Admitted queries of this class have waited " + wait.toSeconds()
                             + " s for the workers, which exceeds " + SchedulingSettings.MAX_QUEUE_WAIT.key());
         }
+    }
+
+    public Permit requestStartPermit(QueryOwner owner, double cost) {
+        return starts.requestPermit(owner, cost);
     }
 
     public Permit requestPermit(QueryOwner owner, double cost, int workerCount) {

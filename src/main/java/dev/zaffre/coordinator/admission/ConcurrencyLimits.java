@@ -13,11 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ConcurrencyLimits {
     private final Map<String, AdmissionQueue> queuesByUser = new ConcurrentHashMap<>();
     private final Duration maxWait;
-    private final Duration queryTimeout;
 
-    public ConcurrencyLimits(Duration maxWait, Duration queryTimeout) {
+    public ConcurrencyLimits(Duration maxWait) {
         this.maxWait = maxWait;
-        this.queryTimeout = queryTimeout;
     }
 
     /** Throws BUSY while a query of the user has been queued for longer than {@code maxWait}. */
@@ -42,7 +40,7 @@ public final class ConcurrencyLimits {
             start.run();
             return;
         }
-        AdmissionQueue queue = queuesByUser.computeIfAbsent(owner.user(), _ -> new AdmissionQueue(queryTimeout));
+        AdmissionQueue queue = queuesByUser.computeIfAbsent(owner.user(), _ -> new AdmissionQueue(null));
         queue.setLimits(limit, limit);
         Permit permit = queue.requestPermit(owner, 1);
         var _ = end.thenRun(permit::close);

@@ -6,6 +6,7 @@ import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
@@ -43,6 +44,8 @@ final class DistributedQuery implements PreparedQuery {
     /** Whoever sets it, the start or an earlier cancellation, releases {@link #tables}. */
     private final AtomicBoolean claimed = new AtomicBoolean();
 
+    private final CompletableFuture<Void> end = new CompletableFuture<>();
+
     private volatile @Nullable Double releasedAfterMillis;
 
     private volatile QueryPlan plan;
@@ -78,9 +81,13 @@ final class DistributedQuery implements PreparedQuery {
 
     @Override
     public void start(String queryId, ResultWriter writer) {
-        if (claimed.compareAndSet(false, true)) {
-            BlockingTasks.start(() -> run(queryId, writer));
-        }
+        Permit permit = execution.requestStartPermit();
+        var _ = end.thenRun(permit::close);
+        var _ = permit.whenGranted().thenRun(() -> {
+            if (claimed.compareAndSet(false, true)) {
+                BlockingTasks.start(() -> run(queryId, writer));
+            }
+        });
     }
 
     @Override
@@ -88,6 +95,7 @@ final class DistributedQuery implements PreparedQuery {
         scope.cancel();
         if (claimed.compareAndSet(false, true)) {
             tables.close();
+            end.complete(null);
         }
     }
 
@@ -119,6 +127,7 @@ final class DistributedQuery implements PreparedQuery {
             writer.fail(failure);
         } finally {
             tables.close();
+            end.complete(null);
         }
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
     }

@@ -1,12 +1,16 @@
 package dev.zaffre.coordinator.execution;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Reacts while workers keep rejecting an admitted query for lack of memory: first queries with idle clients are
- * suspended, then new queries of the same size class are refused.
+ * suspended, then new queries of the same user and class are refused. Other users may have memory left.
  */
 final class MemoryShortage {
     private static final Duration WAIT_BEFORE_SUSPENSION = Duration.ofSeconds(1);
@@ -15,18 +19,15 @@ final class MemoryShortage {
     private static final Duration REFUSAL_TIME = Duration.ofMillis(400);
 
     private volatile long suspendingUntilNanos = System.nanoTime();
-    private volatile long smallRefusedUntilNanos = System.nanoTime();
-    private volatile long largeRefusedUntilNanos = System.nanoTime();
+    private final Cache<List<Object>, Boolean> refusedFlows =
+            CacheBuilder.newBuilder().expireAfterWrite(REFUSAL_TIME).build();
 
-    void recordRejection(boolean small, Duration waitTime) {
+    void recordRejection(Workload workload, Duration waitTime) {
         if (waitTime.compareTo(WAIT_BEFORE_SUSPENSION) > 0) {
             suspendingUntilNanos = System.nanoTime() + REFUSAL_TIME.toNanos();
         }
         if (waitTime.compareTo(MAX_WAIT) > 0) {
-            largeRefusedUntilNanos = System.nanoTime() + REFUSAL_TIME.toNanos();
-            if (small) {
-                smallRefusedUntilNanos = largeRefusedUntilNanos;
-            }
+            refusedFlows.put(createFlowKey(workload), true);
         }
     }
 
@@ -36,11 +37,20 @@ final class MemoryShortage {
     }
 
     /** Throws BUSY during a shortage. */
-    void checkCapacity(boolean small) {
-        if (System.nanoTime() - (small ? smallRefusedUntilNanos : largeRefusedUntilNanos) < 0) {
+    void checkCapacity(Workload workload) {
+        if (refusedFlows.getIfPresent(createFlowKey(workload)) != null) {
+            String groupLimit = workload.memoryLimit() == Long.MAX_VALUE
+                    ? ""
+                    : ", or memory_limit of resource group " + workload.group();
             throw new ZaffreException(
                     ErrorCode.BUSY,
-                    "Worker memory (worker.memory_limit) is exhausted, and admitted queries wait for it");
+                    "Worker memory (worker.memory_limit" + groupLimit
+                            + ") is exhausted, and admitted queries wait for it");
         }
+    }
+
+    /** One interactive application never causes the refusal of another. */
+    private static List<Object> createFlowKey(Workload workload) {
+        return workload.interactive() ? List.of(workload.user(), workload.application()) : List.of(workload.user());
     }
 }

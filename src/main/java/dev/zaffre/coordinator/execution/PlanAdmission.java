@@ -19,6 +19,7 @@ final class PlanAdmission {
     private final long scannedRowCount;
     private final int workerCount;
     private final AtomicBoolean isRecorded = new AtomicBoolean();
+    private final CompletableFuture<Void> firstGrant = new CompletableFuture<>();
 
     PlanAdmission(
             AdmissionController controller,
@@ -40,16 +41,23 @@ final class PlanAdmission {
 
     /** Throws BUSY if the workers cannot take another plan of this class soon. */
     void checkCapacity() {
-        controller.getMemoryShortage().checkCapacity(workload.interactive());
+        controller.getMemoryShortage().checkCapacity(workload);
         queues.checkCapacity(owner);
+    }
+
+    /** Requests the permit to take a thread and prepare. The grant of the first attempt's permit releases it. */
+    Permit requestStartPermit() {
+        Permit permit = queues.requestStartPermit(owner, computeCost());
+        var _ = firstGrant.thenRun(permit::close);
+        return permit;
     }
 
     /** Requests the permit to run one attempt. */
     Permit requestPermit() {
-        Permit permit =
-                queues.requestPermit(owner, scannedRowCount + FIXED_COST_ROW_COUNT * (workerCount + 1), workerCount);
+        Permit permit = queues.requestPermit(owner, computeCost(), workerCount);
         if (!isRecorded.getAndSet(true)) {
             controller.getClassifier().recordPlan(owner, scannedRowCount, permit);
+            var _ = permit.whenGranted().thenRun(() -> firstGrant.complete(null));
         }
         return permit;
     }
@@ -57,5 +65,9 @@ final class PlanAdmission {
     /** Returns a future that completes when a rejected attempt may be repeated. {@code acceptance} is that retry's outcome. */
     CompletableFuture<Void> awaitRetry(CompletableFuture<Void> acceptance) {
         return queues.awaitRetry(owner, workerCount, acceptance);
+    }
+
+    private double computeCost() {
+        return scannedRowCount + FIXED_COST_ROW_COUNT * (workerCount + 1);
     }
 }

@@ -98,6 +98,10 @@ final class PlanExecution {
         return admission.getWorkload();
     }
 
+    Permit requestStartPermit() {
+        return admission.requestStartPermit();
+    }
+
     /** Throws BUSY if the workers cannot take another plan of this size soon. */
     void checkCapacity() {
         admission.checkCapacity();
@@ -179,7 +183,7 @@ final class PlanExecution {
         if (wasRejected) {
             // The rejection of a suspended query whose client is still idle must not suspend other queries.
             if (!wasSuspended || target.isAwaited()) {
-                services.memoryShortage().recordRejection(isInteractive(), getTimeSince(queuedSinceNanos));
+                services.memoryShortage().recordRejection(getWorkload(), getTimeSince(queuedSinceNanos));
             }
             scope.await(admission.awaitRetry(acknowledgement));
         } else {

@@ -1,7 +1,5 @@
 package dev.zaffre.coordinator.flight;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.Column;
@@ -37,6 +35,7 @@ final class BatchReader implements AutoCloseable {
 
     private Page page = new Page(0, 0, false, true);
     private @Nullable PageCursor cursor;
+    private long nextRow;
     private Batch unreadRows = NO_ROWS;
 
     /** Without a {@code batchRowCount}, batches have the sizes that the spool decodes, which saves a copy. */
@@ -51,7 +50,7 @@ final class BatchReader implements AutoCloseable {
 
     /** Returns whether the open page has more rows. */
     boolean hasNextBatch() {
-        return unreadRows.rowCount() > 0 || (cursor != null && cursor.hasNextBatch());
+        return nextRow < page.getNextOffset();
     }
 
     boolean isFinished() {
@@ -71,7 +70,6 @@ final class BatchReader implements AutoCloseable {
 
     void openPage(Page nextPage) {
         page = nextPage;
-        cursor = query.openCursor(nextPage);
     }
 
     /** Returns the next batch of the open page, valid until the next call. */
@@ -102,17 +100,22 @@ final class BatchReader implements AutoCloseable {
     }
 
     private Batch readRows(int maxRowCount) {
-        Batch rows =
-                unreadRows.rowCount() > 0 ? unreadRows : requireNonNull(cursor).readBatch();
+        if (cursor == null) {
+            cursor = query.openCursor(page.skipTo(nextRow));
+        }
+        Batch rows = unreadRows.rowCount() > 0 ? unreadRows : cursor.readBatch();
         int rowCount = Math.min(maxRowCount, rows.rowCount());
         unreadRows = rows.slice(rowCount, rows.rowCount() - rowCount);
+        nextRow += rowCount;
         return rows.slice(0, rowCount);
     }
 
-    private void closeCursor() {
+    /** Frees the decoded rows. A later batch reads them again. */
+    void closeCursor() {
         if (cursor != null) {
             cursor.close();
             cursor = null;
+            unreadRows = NO_ROWS;
         }
     }
 }

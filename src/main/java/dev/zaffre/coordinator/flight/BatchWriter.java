@@ -42,6 +42,10 @@ final class BatchWriter {
         return window.isOpen();
     }
 
+    boolean isWithinBudget() {
+        return window.isWithinBudget();
+    }
+
     boolean isWindowHalfEmpty() {
         return window.isHalfEmpty();
     }

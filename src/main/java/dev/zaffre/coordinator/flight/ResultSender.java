@@ -5,11 +5,10 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.FairExecutor;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import java.util.OptionalInt;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.flight.FlightConstants;
 import org.apache.arrow.flight.FlightProducer.CallContext;
@@ -22,8 +21,10 @@ final class ResultSender implements AutoCloseable {
 
     /** Batches are outside the spool's limits, so one may take only this fraction of the node's memory. */
     private static final int BATCH_MEMORY_DIVISOR = 64;
-    /** The fraction of the node's memory within which streams may exceed their guaranteed windows. */
+    /** The fraction of the node's memory within which streams have their full windows. */
     private static final int WINDOW_MEMORY_DIVISOR = 128;
+    /** The further fraction within which they have reduced windows. */
+    private static final int DEFICIT_MEMORY_DIVISOR = 32;
     /** Encoding at most doubles the size, and a gRPC message has a 32-bit length. */
     private static final long MAX_BATCH_BYTES = 512 << 20;
     /** Threads also wait for the disk, so even one core has several. */
@@ -33,14 +34,16 @@ final class ResultSender implements AutoCloseable {
     private final BufferAllocator allocator;
     private final long maxBatchBytes;
     private final AtomicLong freeWindowBytes;
-    private final ExecutorService executor;
+    private final long maxWindowDeficit;
+    private final FairExecutor executor;
 
     ResultSender(QueryRegistry registry, BufferAllocator allocator, Configuration configuration) {
         this.registry = registry;
         this.allocator = allocator;
         maxBatchBytes = Math.min(configuration.get(NodeSettings.MEMORY) / BATCH_MEMORY_DIVISOR, MAX_BATCH_BYTES);
         freeWindowBytes = new AtomicLong(configuration.get(NodeSettings.MEMORY) / WINDOW_MEMORY_DIVISOR);
-        executor = Executors.newFixedThreadPool(
+        maxWindowDeficit = configuration.get(NodeSettings.MEMORY) / DEFICIT_MEMORY_DIVISOR;
+        executor = new FairExecutor(
                 Math.max(MIN_THREAD_COUNT, configuration.get(NodeSettings.CPU_COUNT)),
                 Thread.ofPlatform().name("flight-stream-", 0).daemon().factory());
     }
@@ -65,8 +68,16 @@ final class ResultSender implements AutoCloseable {
         User user = CallAuthenticator.getUser(context);
         Query query = registry.getQuery(user, queryId);
         BatchReader reader = new BatchReader(query, parseBatchRowCount(context), maxBatchBytes);
-        BatchWriter writer = new BatchWriter(query.getColumns(), listener, allocator, new SendWindow(freeWindowBytes));
-        new ResultStream(query, reader, writer, listener, executor, () -> registry.deleteQuery(user, queryId)).start();
+        BatchWriter writer = new BatchWriter(
+                query.getColumns(), listener, allocator, new SendWindow(freeWindowBytes, maxWindowDeficit));
+        new ResultStream(
+                        query,
+                        reader,
+                        writer,
+                        listener,
+                        executor.bindOwner(query.getResourceOwner(), 1),
+                        () -> registry.deleteQuery(user, queryId))
+                .start();
     }
 
     @Override

@@ -101,6 +101,9 @@ final class ResultStream {
 
     private boolean sendBatch() {
         if (!writer.canWriteBatch()) {
+            if (!writer.isWithinBudget()) {
+                reader.closeCursor();
+            }
             return false;
         }
         Batch batch = reader.readBatch();

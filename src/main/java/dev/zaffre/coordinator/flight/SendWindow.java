@@ -4,17 +4,19 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts the bytes of one stream that wait for the socket. Encoding overlaps with sending only if several batches may
- * wait, so a stream can exceed its guaranteed window while all streams together stay within a budget. Thread-safe.
+ * wait, so a stream has its full window while all streams together stay within a budget. Thread-safe.
  */
 final class SendWindow {
-    private static final long GUARANTEED_BYTES = 2 << 20;
+    private static final long REDUCED_BYTES = 2 << 20;
     private static final long MAX_BYTES = 16 << 20;
 
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicLong sharedFreeBytes;
+    private final long maxDeficit;
 
-    /** {@code sharedFreeBytes} is the rest of the budget, which can be negative. */
-    SendWindow(AtomicLong sharedFreeBytes) {
+    /** {@code sharedFreeBytes} is the rest of the budget, which can be negative. Beyond {@code maxDeficit}, a window is one batch. */
+    SendWindow(AtomicLong sharedFreeBytes, long maxDeficit) {
+        this.maxDeficit = maxDeficit;
         this.sharedFreeBytes = sharedFreeBytes;
     }
 
@@ -27,6 +29,10 @@ final class SendWindow {
         return unsentBytes.get() <= getLimit() / 2;
     }
 
+    boolean isWithinBudget() {
+        return sharedFreeBytes.get() > 0;
+    }
+
     void addBytes(long byteCount) {
         unsentBytes.addAndGet(byteCount);
         sharedFreeBytes.addAndGet(-byteCount);
@@ -37,6 +43,9 @@ final class SendWindow {
     }
 
     private long getLimit() {
-        return sharedFreeBytes.get() > 0 ? MAX_BYTES : GUARANTEED_BYTES;
+        if (isWithinBudget()) {
+            return MAX_BYTES;
+        }
+        return sharedFreeBytes.get() > -maxDeficit ? REDUCED_BYTES : 1;
     }
 }

@@ -76,8 +76,7 @@ final class PageBody {
     /** Appends as many rows as are certain to fit, and at least one. */
     private void appendRows(MemoryContext memory) {
         if (cursor == null) {
-            cursor = query.openCursor(
-                    new Page(nextRow, page.getNextOffset() - nextRow, page.endOfResults(), page.inMemory()));
+            cursor = query.openCursor(page.skipTo(nextRow));
         }
         if (unencodedRows.rowCount() == 0) {
             unencodedRows = cursor.readBatch();

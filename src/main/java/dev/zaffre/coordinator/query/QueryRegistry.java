@@ -75,7 +75,7 @@ public final class QueryRegistry implements AutoCloseable {
         timeout = configuration.get(QuerySettings.TIMEOUT);
         owners = new QueryOwners(configuration);
         quotas = new QueryQuotas(configuration, metrics);
-        concurrencyLimits = new ConcurrencyLimits(configuration.get(SchedulingSettings.MAX_QUEUE_WAIT), timeout);
+        concurrencyLimits = new ConcurrencyLimits(configuration.get(SchedulingSettings.MAX_QUEUE_WAIT));
         planningScheduler = new PlanningScheduler(configuration.get(NodeSettings.CPU_COUNT));
         timer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("query-timer").daemon().factory());
