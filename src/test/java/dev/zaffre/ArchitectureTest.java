@@ -24,7 +24,7 @@ class ArchitectureTest {
             .layer("nodes")
             .definedBy(toPatterns("coordinator", "worker", "simulator", "client"))
             .layer("features")
-            .definedBy(toPatterns("sql", "spool", "broadcast", "lookup", "exchange", "storage", "dispatch"))
+            .definedBy(toPatterns("sql", "spool", "broadcast", "lookup", "exchange", "storage", "catalog", "dispatch"))
             .layer("engine")
             .definedBy(toPatterns("execution", "plan", "transport"))
             .layer("base")

@@ -19,8 +19,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cluster",
-        description = "Manage a cluster of processes on this machine; add and drain the workers of any cluster.",
-        subcommands = {AddWorkerCommand.class, DrainCommand.class})
+        description =
+                "Manage a cluster of processes on this machine; add and drain the workers of any cluster, and recover it.",
+        subcommands = {AddWorkerCommand.class, DrainCommand.class, RecoverCommand.class})
 final class ClusterCommand {
     static final class StateOption {
         @Option(
@@ -64,7 +65,14 @@ final class ClusterCommand {
             @Mixin StateOption state)
             throws IOException, InterruptedException {
         NodeEntry node = new LocalCluster(state.directory).restartNode(id);
-        System.out.println(node.id() + " serves at " + node.httpUrl() + " with pid " + node.pid());
+        boolean isServing = new NodeProcess(node).probeState() == NodeProcess.State.SERVING;
+        System.out.println(
+                node.id() + (isServing ? " serves at " : " runs at ") + node.httpUrl() + " with pid " + node.pid());
+        if (!isServing) {
+            printWarning(
+                    node.id()
+                            + " serves once the catalog has a quorum. Restart the other nodes, or run 'zaffre cluster recover'.");
+        }
     }
 
     static void printWarning(String message) {

@@ -1,18 +1,21 @@
 package dev.zaffre.cli;
 
 import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.cli.cluster.NodeEntry;
+import dev.zaffre.cli.cluster.NodeProcess;
 import dev.zaffre.cli.cluster.Role;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
-import dev.zaffre.storage.StorageSettings;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.tls.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +31,7 @@ final class WriterOption {
     @Nullable
     Path stateDirectory;
 
-    @Option(
-            names = "--coordinator",
-            paramLabel = "HOST:PORT",
-            description = "The RPC address of the coordinator that storage.writer names.")
+    @Option(names = "--coordinator", paramLabel = "HOST:PORT", description = "The RPC address of any coordinator.")
     @Nullable
     NodeAddress coordinator;
 
@@ -79,13 +79,9 @@ final class WriterOption {
         if (coordinator != null || stateDirectory == null) {
             throw Arguments.createError("Specify either --state-dir or --coordinator");
         }
-        ClusterState cluster = ClusterState.read(stateDirectory);
-        String writerId = new Configuration(cluster.options().settings()).get(StorageSettings.WRITER);
-        return cluster.getNodes(Role.COORDINATOR).stream()
-                .filter(node -> node.id().equals(writerId))
-                .map(node -> NodeAddress.parse(node.rpcAddress()))
-                .findFirst()
-                .orElseThrow(() -> Arguments.createError(
-                        StorageSettings.WRITER.key() + " is " + writerId + ", which is not a coordinator"));
+        List<NodeEntry> coordinators = ClusterState.read(stateDirectory).getNodes(Role.COORDINATOR);
+        return NodeAddress.parse(
+                Collections.min(coordinators, Comparator.comparing(node -> new NodeProcess(node).probeState()))
+                        .rpcAddress());
     }
 }

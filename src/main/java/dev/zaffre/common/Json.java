@@ -10,6 +10,8 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.SmileFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,24 @@ public final class Json {
     public static final ObjectMapper BINARY = configure(new ObjectMapper(new SmileFactory()));
 
     private Json() {}
+
+    /** Returns the JSON text of a record. */
+    public static String formatText(Record value) {
+        try {
+            return TEXT.writeValueAsString(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Parses the result of {@link #formatText}. */
+    public static <T extends Record> T parseText(String text, Class<T> recordClass) {
+        try {
+            return TEXT.readValue(text, recordClass);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     private static ObjectMapper configure(ObjectMapper mapper) {
         return mapper.setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

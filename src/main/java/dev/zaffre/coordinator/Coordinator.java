@@ -57,7 +57,7 @@ public final class Coordinator implements Node {
 
         transport = new Transport(options, metrics);
         host = new TaskHost(options, transport, rootPool, threadCount, metrics);
-        storage = new CoordinatorStorage(options, transport);
+        storage = new CoordinatorStorage(options, transport, minimumWorkerCount);
         membership = new Membership(transport, configuration, metrics, storage::isDrained);
         lookups = new LookupCatalog(transport, configuration);
         DistributedEngine engine =
@@ -115,7 +115,7 @@ public final class Coordinator implements Node {
         return warmUp.isLoaded()
                 && !registry.isShuttingDown()
                 && !peers.mayOnlyPeersHaveWorkers()
-                && storage.whenReady().isDone()
+                && storage.hasLease()
                 && (isComplete || System.nanoTime() - startNanos > STARTUP_GRACE_NANOS);
     }
 }

@@ -12,14 +12,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogChange implements AutoCloseable {
     private final CatalogPublisher publisher;
+    private final long id;
+    private final TablePins pins;
 
-    CatalogChange(CatalogPublisher publisher) {
+    /** Like a query's, it delays the stop of a worker that is drained while the change may assign files to it. */
+    private final TableSnapshot snapshot;
+
+    CatalogChange(CatalogPublisher publisher, long id, TablePins pins) {
+        this.id = id;
+        this.pins = pins;
+        snapshot = new TableSnapshot(pins, null);
         this.publisher = publisher;
     }
 
     /** Returns tables that include every change that was confirmed before this call, and every conflicting one. */
-    TableSet readLatestTables() throws IOException {
-        return publisher.readLatestTables();
+    TableSet readLatestTables() {
+        return pins.getCurrent();
     }
 
     /**
@@ -33,7 +41,7 @@ final class CatalogChange implements AutoCloseable {
         } else {
             update.putTable(tableName, manifest);
         }
-        return publisher.commitUpdate(update);
+        return publisher.commitUpdate(id, update);
     }
 
     /** Like {@link #commitTable}, for {@code manifests} that only assign the same files to other workers. */
@@ -44,11 +52,12 @@ final class CatalogChange implements AutoCloseable {
         for (Manifest manifest : manifests) {
             update.putTable(manifest.schema().name(), manifest);
         }
-        return publisher.commitUpdate(update);
+        return publisher.commitUpdate(id, update);
     }
 
     @Override
     public void close() {
-        publisher.endChange();
+        publisher.endChange(id);
+        snapshot.close();
     }
 }

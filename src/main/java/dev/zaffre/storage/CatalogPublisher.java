@@ -1,168 +1,210 @@
 package dev.zaffre.storage;
 
-import static dev.zaffre.storage.WorkerCalls.getIds;
-import static dev.zaffre.storage.WorkerCalls.listSucceedingWorkers;
-
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.zaffre.catalog.CatalogClient;
+import dev.zaffre.catalog.CatalogService;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.CatalogRoot;
+import dev.zaffre.storage.manifest.CatalogRoot.OpenChange;
 import dev.zaffre.storage.manifest.CatalogState;
-import dev.zaffre.storage.manifest.StorageDirectory;
-import dev.zaffre.storage.replica.CatalogStore;
+import dev.zaffre.storage.replica.BlobStore;
+import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.storage.replica.Holdings;
-import dev.zaffre.storage.replica.Holdings.Worker;
-import dev.zaffre.storage.replica.StorageMessages;
-import dev.zaffre.storage.replica.StorageMessages.Preparation;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Peer;
+import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs changes of the catalog, one at a time. A change stores every replica. It then prepares the workers, which store
- * their manifest stripes and reserve the generation, so that any catalog that exists has durable manifests and a unique
- * generation. Last it stores the catalog on the writer's disk, and then on the workers. Queries see it once a worker has
- * stored it, and it is confirmed once half of them have.
+ * Commits the changes of one coordinator. A change has two log entries: one begins it, before it stores any file, and one
+ * publishes or aborts it. Before the second, a majority of the voters store its manifests. Thread-safe.
  */
 final class CatalogPublisher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CatalogPublisher.class);
 
-    static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(30);
+    /** To a coordinator: see {@link CatalogFollower#prepareTables}. */
+    private static final RequestType<CatalogState, Empty> PREPARE_TABLES =
+            new RequestType<>("storage.prepare_tables", CatalogState.class, Empty.class);
 
-    private static final int MAX_LISTED_WORKER_COUNT = 5;
+    private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    private final CatalogStore store;
+    private final Peer self;
+    private final CatalogService catalog;
+    private final CatalogClient client;
+    private final CatalogFollower follower;
+    private final BlobStore blobs;
     private final TablePins pins;
     private final Holdings holdings;
-    private final AtomicLong reservedGeneration = new AtomicLong();
-    private final AtomicInteger openChangeCount = new AtomicInteger();
-    private final StorageDirectory directory;
-    private final Consumer<TableSet> prepareVersions;
-    private volatile boolean hasConfirmedChange;
+    private final Set<Long> runningChangeIds = ConcurrentHashMap.newKeySet();
+    private final ReentrantLock commitLock = new ReentrantLock(true);
 
     CatalogPublisher(
-            CatalogStore store,
+            BlockingHandlers handlers,
+            CatalogService catalog,
+            CatalogClient client,
+            CatalogFollower follower,
+            BlobStore blobs,
             TablePins pins,
-            Holdings holdings,
-            StorageDirectory directory,
-            Consumer<TableSet> prepareVersions) {
-        this.directory = directory;
-        this.prepareVersions = prepareVersions;
-        this.store = store;
+            Holdings holdings) {
+        this.catalog = catalog;
+        this.client = client;
+        this.follower = follower;
+        this.blobs = blobs;
         this.pins = pins;
         this.holdings = holdings;
+        self = handlers.transport().getSelf();
+        handlers.register(PREPARE_TABLES, (writer, state) -> {
+            follower.prepareTables(state, writer);
+            return Empty.INSTANCE;
+        });
     }
 
-    /** Returns whether workers may have files that no catalog assigns to them yet. */
-    boolean isChanging() {
-        return openChangeCount.get() > 0;
-    }
-
-    /** Returns whether this process has published a catalog that supersedes every change of earlier processes. */
-    boolean hasConfirmedChange() {
-        return hasConfirmedChange;
-    }
-
+    /** Blocks until every lease holder knows of the change. The caller closes it. */
     CatalogChange beginChange() {
-        CatalogState state = store.getState();
-        List<String> connectedIds = getIds(holdings.listWorkers());
-        if (connectedIds.isEmpty()) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE, "A change needs half of the workers, but none is connected");
+        long changeId = ThreadLocalRandom.current().nextLong();
+        runningChangeIds.add(changeId);
+        try {
+            var _ = commitRoot(
+                    (root, generation) -> Optional.of(root.withChange(new OpenChange(changeId, self, generation + 1))));
+            return new CatalogChange(this, changeId, pins);
+        } catch (RuntimeException e) {
+            endChange(changeId);
+            throw e;
         }
-        if (!includesHalf(connectedIds, state.workerIds())) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "A change needs half of the workers, but " + describeAbsent(connectedIds, state.workerIds())
-                            + " are not connected");
-        }
-        openChangeCount.incrementAndGet();
-        return new CatalogChange(this);
     }
 
-    void endChange() {
-        openChangeCount.decrementAndGet();
-        holdings.listWorkers().forEach(worker -> worker.connection().send(StorageMessages.RECONCILE, Empty.INSTANCE));
+    /** Unless the change was committed, {@link #abortAbandonedChanges} then aborts it. */
+    void endChange(long changeId) {
+        runningChangeIds.remove(changeId);
     }
 
-    TableSet readLatestTables() throws IOException {
-        pins.activateStoredCatalog();
-        return pins.getCurrent();
-    }
-
-    synchronized boolean commitUpdate(CatalogUpdate update) throws IOException {
-        TableSet tables = readLatestTables();
-        CatalogState previous = tables.getState();
-        if (update.conflictsWith(previous)) {
-            return false;
+    /** See {@link CatalogChange#commitTable}. */
+    boolean commitUpdate(long changeId, CatalogUpdate update) throws IOException {
+        CatalogState current = pins.getCurrent().getState();
+        if (update.conflictsWith(current)) {
+            return commitIfOpen(changeId, _ -> Optional.empty());
         }
         for (byte[] blob : update.listNewBlobs()) {
-            directory.writeBlob(blob);
+            blobs.writeBlob(blob);
         }
-        List<Worker> workers = holdings.listWorkers();
-        CatalogState updated = update.applyTo(previous);
-        List<String> voterIds = getIds(new WorkerCalls(holdings).listEligibleWorkers(updated.drainedWorkerIds()));
-        CatalogState next = new CatalogState(
-                previous.chooseNextClusterId(),
-                reserveGeneration(previous),
-                voterIds,
-                updated.drainedWorkerIds(),
-                updated.blobIdsByTable(),
-                updated.imports());
-        prepareVersions.accept(tables.advanceTo(next, directory::readBlob));
-        if (voterIds.isEmpty() || !prepareWorkers(workers, previous, next) || !store.advanceTo(next)) {
+        List<String> workerIds = WorkerCalls.getIds(holdings.listWorkers());
+        prepareCommit(current, update.applyTo(current, workerIds));
+        LOGGER.info("Committing the change {}", Long.toHexString(changeId));
+        return commitIfOpen(
+                changeId,
+                latest -> update.conflictsWith(latest)
+                        ? Optional.empty()
+                        : Optional.of(update.applyTo(latest, workerIds)));
+    }
+
+    /** Aborts the changes that have failed here, and those of the coordinators that have lost their leases. Blocks. */
+    void abortAbandonedChanges() {
+        CatalogFollower.LoadedVersion version = follower.findLoadedVersion();
+        if (version != null && version.root().openChanges().stream().anyMatch(this::isAbandoned)) {
+            var _ = commitRoot((root, _) ->
+                    Optional.of(root.withoutChanges(this::isAbandoned)).filter(next -> !next.equals(root)));
+        }
+    }
+
+    private boolean isAbandoned(OpenChange change) {
+        Peer owner = change.owner();
+        return owner.equals(self)
+                ? !runningChangeIds.contains(change.id())
+                : !client.isLeaseHolder(owner.nodeId(), owner.incarnation());
+    }
+
+    private void prepareCommit(CatalogState current, CatalogState proposed) {
+        Map<String, CompletableFuture<?>> preparations = new HashMap<>();
+        for (String holderId : client.listLeaseHolderIds()) {
+            catalog.listConnections(List.of(holderId))
+                    .forEach(holder ->
+                            preparations.put(holderId, holder.call(PREPARE_TABLES, proposed, PREPARATION_TIMEOUT)));
+        }
+        List<String> voterIds = catalog.getNode().listVoterIds();
+        blobs.replicateBlobs(
+                Sets.difference(proposed.listBlobIds(), current.listBlobIds()),
+                catalog.listConnections(voterIds),
+                voterIds.size() / 2 + 1);
+        preparations.forEach((holderId, preparation) -> {
+            while (!preparation.isDone() && catalog.getNode().isResponsive(holderId)) {
+                preparation
+                        .handle((_, _) -> true)
+                        .completeOnTimeout(false, POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+                        .join();
+            }
+        });
+    }
+
+    private boolean commitIfOpen(long changeId, Function<CatalogState, Optional<CatalogState>> update) {
+        AtomicBoolean isOpen = new AtomicBoolean();
+        boolean isCommitted;
+        try {
+            isCommitted = commitRoot((root, _) -> {
+                isOpen.set(root.isOpen(changeId));
+                return update.apply(root.state())
+                        .filter(_ -> isOpen.get())
+                        .map(state -> new CatalogRoot(state, root.openChanges())
+                                .withoutChanges(change -> change.id() == changeId));
+            });
+        } catch (ZaffreException e) {
             throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "Too few workers could store the change, or the catalog changed meanwhile; no table was changed");
+                    e.getCode(), "The change is not confirmed, but may take effect. " + e.getMessage(), e);
         }
-        List<String> storingIds = listSucceedingWorkers(workers, StorageMessages.PULL_CATALOG, _ -> Empty.INSTANCE);
-        pins.activateStoredCatalog();
-        if (!includesHalf(storingIds, previous.workerIds()) || !includesHalf(storingIds, voterIds)) {
+        if (!isOpen.get()) {
             throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "The change is visible but not confirmed as durable: " + describeAbsent(storingIds, getIds(workers))
-                            + " have not stored it");
+                    ErrorCode.BUSY,
+                    "The change was aborted while " + self.nodeId() + " had no catalog lease; repeat it");
         }
-        hasConfirmedChange = true;
-        return true;
+        return isCommitted;
     }
 
-    private boolean prepareWorkers(List<Worker> workers, CatalogState previous, CatalogState next) {
-        Preparation preparation =
-                new Preparation(previous.generation(), next.generation(), List.copyOf(next.listBlobIds()));
-        return includesHalf(
-                listSucceedingWorkers(workers, StorageMessages.PREPARE_CATALOG, _ -> preparation),
-                previous.workerIds());
+    /** Returns whether {@code update} had a result. Either way, it blocks until the latest version is confirmed. */
+    private boolean commitRoot(BiFunction<CatalogRoot, Long, Optional<CatalogRoot>> update) {
+        if (!Uninterruptibles.tryLockUninterruptibly(commitLock, LOCK_TIMEOUT)) {
+            throw new ZaffreException(ErrorCode.BUSY, "Earlier changes wait for a quorum: " + client.describeVoters());
+        }
+        CatalogClient.Commit commit;
+        try {
+            commit = awaitResult(
+                    client.commitValue(version -> update.apply(CatalogRoot.decode(version), version.generation())
+                            .map(CatalogRoot::encode)));
+        } finally {
+            commitLock.unlock();
+        }
+        var _ = awaitResult(commit.confirmation());
+        return commit.hasChangedValue();
     }
 
-    /**
-     * Returns a generation above that of any unconfirmed change that the writer lost with its disk and that absent workers
-     * have. The reservations of a majority ensure that; the clock covers workers that have lost theirs too.
-     */
-    private long reserveGeneration(CatalogState previous) {
-        long usedGeneration = Math.max(previous.generation(), holdings.getReservedGeneration());
-        return reservedGeneration.updateAndGet(
-                last -> Math.max(Math.max(last, usedGeneration) + 1, System.currentTimeMillis()));
-    }
-
-    /** Returns whether {@code workerIds} has at least one worker, and at least half of {@code voterIds}. */
-    static boolean includesHalf(List<String> workerIds, List<String> voterIds) {
-        return !workerIds.isEmpty() && 2 * listAbsent(workerIds, voterIds).size() <= voterIds.size();
-    }
-
-    private static List<String> listAbsent(List<String> workerIds, List<String> expectedIds) {
-        Set<String> presentIds = Set.copyOf(workerIds);
-        return expectedIds.stream().filter(id -> !presentIds.contains(id)).toList();
-    }
-
-    private static String describeAbsent(List<String> workerIds, List<String> expectedIds) {
-        List<String> absentIds = listAbsent(workerIds, expectedIds);
-        return "%d of %d, such as %s,"
-                .formatted(
-                        absentIds.size(),
-                        expectedIds.size(),
-                        absentIds.subList(0, Math.min(absentIds.size(), MAX_LISTED_WORKER_COUNT)));
+    /** The futures of a closed catalog never complete, so the wait ends with an interrupt. */
+    private static <T> T awaitResult(CompletableFuture<T> future) {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            throw ZaffreException.from(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ZaffreException(ErrorCode.BUSY, "The coordinator is stopping", e);
+        }
     }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one commit changes, relative to the state that it was derived from. Not thread-safe. */
@@ -56,7 +57,13 @@ final class CatalogUpdate {
                         .anyMatch(name -> !findBlobIds(latest, name).equals(findBlobIds(base, name)));
     }
 
-    CatalogState applyTo(CatalogState latest) {
+    CatalogState applyTo(CatalogState latest, List<String> connectedWorkerIds) {
+        Set<String> drainedIds = Objects.requireNonNullElse(drainedWorkerIds, latest.drainedWorkerIds());
+        List<String> workerIds = Stream.concat(latest.workerIds().stream(), connectedWorkerIds.stream())
+                .filter(id -> !drainedIds.contains(id))
+                .distinct()
+                .sorted()
+                .toList();
         Map<String, List<String>> tables = new HashMap<>(latest.blobIdsByTable());
         Map<String, Import> imports = new HashMap<>(latest.imports());
         blobIdsByTable.forEach((name, blobIds) -> {
@@ -67,13 +74,7 @@ final class CatalogUpdate {
                 imports.put(name, new Import(last.sourceFingerprint(), blobIds));
             }
         });
-        return new CatalogState(
-                latest.clusterId(),
-                latest.generation(),
-                latest.workerIds(),
-                Objects.requireNonNullElse(drainedWorkerIds, latest.drainedWorkerIds()),
-                tables,
-                imports);
+        return new CatalogState(workerIds, drainedIds, tables, imports);
     }
 
     private static Optional<List<String>> findBlobIds(CatalogState state, String tableName) {

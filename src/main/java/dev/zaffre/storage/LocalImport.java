@@ -2,7 +2,6 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.zaffre.common.ErrorCode;
@@ -22,8 +21,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,17 +50,18 @@ public final class LocalImport {
     }
 
     private final Map<String, StorageDirectory> workers = new TreeMap<>();
-    private final List<StorageDirectory> coordinators = new ArrayList<>();
+    private final Map<String, StorageDirectory> coordinators = new TreeMap<>();
     private final List<StorageDirectory> nodes = new ArrayList<>();
     private final Map<String, List<String>> clusteringKeys = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final int replicaCount;
     private final Map<String, byte[]> newBlobs = new ConcurrentHashMap<>();
 
-    /** {@code workerDirectories} maps worker ids to node directories. */
-    public LocalImport(Map<String, Path> workerDirectories, List<Path> coordinatorDirectories, int replicaCount) {
+    /** The maps have the node directories by node id. */
+    public LocalImport(
+            Map<String, Path> workerDirectories, Map<String, Path> coordinatorDirectories, int replicaCount) {
         workerDirectories.forEach((workerId, directory) -> workers.put(workerId, new StorageDirectory(directory)));
-        coordinatorDirectories.forEach(directory -> coordinators.add(new StorageDirectory(directory)));
-        nodes.addAll(coordinators);
+        coordinatorDirectories.forEach((id, directory) -> coordinators.put(id, new StorageDirectory(directory)));
+        nodes.addAll(coordinators.values());
         nodes.addAll(workers.values());
         this.replicaCount = replicaCount;
     }
@@ -79,25 +77,26 @@ public final class LocalImport {
      * whose source could not be read. Unless it has a stored version, queries on such a table fail with DATA_CORRUPT.
      */
     public List<String> importTables(Path dataDirectory, Set<String> skippedTableNames) {
-        CatalogState previous = readNewestCatalog();
-        Map<String, Path> sourcesByName = listSources(dataDirectory, previous);
-        Set<String> names = new TreeSet<>(
-                Sets.union(sourcesByName.keySet(), previous.imports().keySet()));
-        names.removeIf(name -> skippedTableNames.stream().anyMatch(name::equalsIgnoreCase));
-        for (String name : clusteringKeys.keySet()) {
-            if (SchemaMerger.findName(names, name).isEmpty()) {
-                throw new ZaffreException(
-                        ErrorCode.INVALID_REQUEST,
-                        "Cannot cluster table " + name + ": the imported tables are " + names);
-            }
-        }
         try {
+            OfflineCatalog catalog = new OfflineCatalog(coordinators, workers);
+            CatalogState previous = catalog.readState(this::readBlob);
+            Map<String, Path> sourcesByName = listSources(dataDirectory, previous);
+            Set<String> names = new TreeSet<>(
+                    Sets.union(sourcesByName.keySet(), previous.imports().keySet()));
+            names.removeIf(name -> skippedTableNames.stream().anyMatch(name::equalsIgnoreCase));
+            for (String name : clusteringKeys.keySet()) {
+                if (SchemaMerger.findName(names, name).isEmpty()) {
+                    throw new ZaffreException(
+                            ErrorCode.INVALID_REQUEST,
+                            "Cannot cluster table " + name + ": the imported tables are " + names);
+                }
+            }
             List<ImportedTable> tables = List.copyOf(names).parallelStream()
                     .map(name -> sourcesByName.containsKey(name)
                             ? importTable(name, requireNonNull(sourcesByName.get(name)), previous)
                             : keepTable(name, previous, dataDirectory + " lacks it; `zaffre table drop` removes it."))
                     .toList();
-            publishCatalog(previous, tables);
+            catalog.writeState(previous, createState(previous, tables), this::readBlob);
             return tables.stream()
                     .map(ImportedTable::warning)
                     .filter(Objects::nonNull)
@@ -106,16 +105,6 @@ public final class LocalImport {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE, "Cannot import " + dataDirectory + ": " + e.getMessage(), e);
         }
-    }
-
-    private CatalogState readNewestCatalog() {
-        Map<StorageDirectory, CatalogState> catalogs = Maps.toMap(nodes, StorageDirectory::readCatalog);
-        Map.Entry<StorageDirectory, CatalogState> newest = Collections.max(
-                catalogs.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(CatalogState::generation)));
-        catalogs.forEach((node, catalog) -> newest.getValue()
-                .requireSameCluster(
-                        newest.getKey().toString(), node.toString(), catalog.clusterId(), catalog.generation()));
-        return newest.getValue();
     }
 
     /** Returns the sources by table name, in the spelling of {@code previous}. A directory hides a file of its name. */
@@ -271,7 +260,7 @@ public final class LocalImport {
                 .orElseThrow(() -> new IOException("no node has the manifest blob " + blobId));
     }
 
-    private void publishCatalog(CatalogState previous, List<ImportedTable> tables) throws IOException {
+    private CatalogState createState(CatalogState previous, List<ImportedTable> tables) throws IOException {
         Map<String, List<String>> blobIdsByTable = new HashMap<>(previous.blobIdsByTable());
         previous.imports().forEach((name, last) -> blobIdsByTable.remove(name, last.blobIds()));
         Map<String, Import> imports = new HashMap<>();
@@ -286,23 +275,7 @@ public final class LocalImport {
         for (List<String> blobIds : blobIdsByTable.values()) {
             requireAssignedWorkers(ManifestCodec.decode(blobIds, this::readBlob));
         }
-        writeCatalog(new CatalogState(
-                previous.chooseNextClusterId(),
-                previous.generation() + 1,
-                List.copyOf(workers.keySet()),
-                Set.of(),
-                blobIdsByTable,
-                imports));
-    }
-
-    /** Stores the blobs on every node before the catalog on any. */
-    private void writeCatalog(CatalogState catalog) {
-        forEachInParallel(nodes, node -> {
-            for (String blobId : catalog.listBlobIds()) {
-                node.writeBlob(readBlob(blobId));
-            }
-        });
-        forEachInParallel(nodes, node -> node.writeCatalog(catalog, catalog.listBlobIds()));
+        return new CatalogState(List.copyOf(workers.keySet()), Set.of(), blobIdsByTable, imports);
     }
 
     /** A table that a table command stored has no source here, so it needs the workers that it was assigned to. */

@@ -72,9 +72,13 @@ final class PlacementWriter {
     }
 
     /** See {@link WorkerAdministration#DRAIN_WORKER}. */
-    DrainStatus drainWorker(String workerId, CatalogChange change) throws IOException {
+    void drainWorker(String workerId, CatalogChange change) throws IOException {
         requireKnownWorker(workerId, change.readLatestTables().getState());
         evacuateWorker(workerId, change);
+    }
+
+    /** Stops a drained worker, unless a query may use it or a concurrent change has assigned files to it. */
+    DrainStatus stopIfUnused(String workerId) {
         Worker worker = holdings.findWorker(workerId);
         if (worker == null) {
             return new DrainStatus(false, 0);
@@ -85,7 +89,7 @@ final class PlacementWriter {
                     .call(StorageMessages.COUNT_QUERIES, Empty.INSTANCE, COUNT_TIMEOUT)
                     .join()
                     .queryCount();
-            if (queryCount == 0) {
+            if (queryCount == 0 && listAssignedFiles(workerId).isEmpty()) {
                 connection.send(StorageMessages.STOP, Empty.INSTANCE);
             }
             return new DrainStatus(true, queryCount);

@@ -19,8 +19,8 @@ public final class StorageSettings {
             CacheMode.ON);
     public static final Setting<String> WRITER = Setting.ofString(
             "storage.writer",
-            "The id of the one coordinator that changes tables. It must be the same on every coordinator.",
-            "coordinator-0");
+            "The id of the coordinator that writes the first catalog of a new cluster. Default: the first of --coordinators.",
+            "");
     public static final Setting<Duration> RESTORE_DELAY = Setting.ofDuration(
             "storage.restore_delay", "How long a worker is absent before other workers copy its files.", "1m");
     public static final Setting<Long> REPAIR_RATE = Setting.ofSize(
@@ -33,7 +33,7 @@ public final class StorageSettings {
             "5s");
     public static final Setting<Duration> RECOVERY_TIMEOUT = Setting.ofDuration(
             "storage.recovery_timeout",
-            "How long a starting coordinator waits for a majority of the workers to report their catalogs, and a"
+            "How long the first coordinator waits for nodes of an existing cluster before it founds a new one, and a"
                     + " starting worker for a live copy of a file that it lacks.",
             "5s");
     public static final Setting<Duration> VERIFICATION_TIMEOUT = Setting.ofDuration(

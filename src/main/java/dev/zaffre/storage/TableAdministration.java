@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableAdministration {
     public static final RequestType<Empty, TableList> LIST_TABLES =
             new RequestType<>("storage.list_tables", Empty.class, TableList.class);
-    /** Only the designated writer accepts it. The response confirms that the change is durable. */
+    /** The response confirms that the change is durable. */
     public static final RequestType<TableChange, TableList> CHANGE_TABLE =
             new RequestType<>("storage.change_table", TableChange.class, TableList.class);
 

@@ -1,11 +1,7 @@
 package dev.zaffre.storage;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.ManifestIndex;
-import dev.zaffre.storage.manifest.StorageDirectory;
-import dev.zaffre.storage.replica.CatalogStore;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,14 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The current tables of a coordinator, and the earlier ones that queries still use. Thread-safe. */
 final class TablePins {
-    private final CatalogStore store;
-    private final StorageDirectory directory;
+
     private final Runnable retirementListener;
-    /** Manifests are loaded under a lock of their own, so that queries start meanwhile. */
-    private final Object loadLock = new Object();
 
     private volatile TableSet current = TableSet.EMPTY;
-    private final AtomicLong missedGeneration = new AtomicLong();
+    private final AtomicLong changeCount = new AtomicLong();
 
     @GuardedBy("this")
     private final Map<TableSet, Integer> pinCounts = new HashMap<>();
@@ -34,9 +27,8 @@ final class TablePins {
     private final SequencedMap<TableSnapshot, Long> startNanosBySnapshot = new LinkedHashMap<>();
 
     /** {@code retirementListener} runs when the current tables change, and when earlier ones lose their last pin. */
-    TablePins(CatalogStore store, StorageDirectory directory, Runnable retirementListener) {
-        this.store = store;
-        this.directory = directory;
+    TablePins(Runnable retirementListener) {
+
         this.retirementListener = retirementListener;
     }
 
@@ -44,37 +36,26 @@ final class TablePins {
         return current;
     }
 
-    /** Records a catalog that may have been confirmed while the coordinator was cut off from the workers. */
-    void recordMissedCatalog(long generation) {
-        missedGeneration.accumulateAndGet(generation, Math::max);
-    }
-
-    long getMissedGeneration() {
-        return missedGeneration.get();
-    }
-
-    /** Returns whether a catalog of {@link #recordMissedCatalog} has replaced {@code tables}. */
-    boolean precedesMissedCatalog(TableSet tables) {
-        return tables.getState().generation()
-                < Math.min(missedGeneration.get(), current.getState().generation());
-    }
-
-    /** Makes the stored catalog the current one. */
-    void activateStoredCatalog() throws IOException {
-        synchronized (loadLock) {
-            CatalogState state = store.getState();
-            if (state.generation() == current.getState().generation()) {
-                return;
-            }
-            current = current.advanceTo(state, directory::readBlob);
-        }
+    void setCurrent(TableSet tables) {
+        TableSet previous = current;
+        current = tables;
+        countPlacementChange(previous, tables);
         retirementListener.run();
+    }
+
+    /** Returns a number that increases after a set with another placement becomes current or is proposed. */
+    long getChangeCount() {
+        return changeCount.get();
     }
 
     /** Pins {@code proposed}, or else the current set, for a new {@code snapshot}, which counts as open until {@link #removeSnapshot}. */
     synchronized TableSet addSnapshot(TableSnapshot snapshot, @Nullable TableSet proposed) {
         startNanosBySnapshot.put(snapshot, System.nanoTime());
-        return pin(proposed != null ? proposed : current);
+        if (proposed == null) {
+            return pin(current);
+        }
+        countPlacementChange(current, proposed);
+        return pin(proposed);
     }
 
     synchronized void removeSnapshot(TableSnapshot snapshot) {
@@ -129,6 +110,12 @@ final class TablePins {
                 .filter(pin -> !pin.getKey().getState().drainedWorkerIds().contains(workerId))
                 .mapToInt(Map.Entry::getValue)
                 .sum();
+    }
+
+    private void countPlacementChange(TableSet previous, TableSet next) {
+        if (next.getPlacementVersion() != previous.getPlacementVersion()) {
+            changeCount.incrementAndGet();
+        }
     }
 
     private synchronized TableSet pin(TableSet tables) {

@@ -55,11 +55,6 @@ public final class TableSnapshot implements AutoCloseable {
         return getReadableVersion(scan).countCandidateRows(scan);
     }
 
-    /** Returns whether the tables may have been out of date from the start, because the coordinator was cut off. */
-    public boolean mayBeStale() {
-        return pins.precedesMissedCatalog(pinnedSets.getFirst());
-    }
-
     /** Returns the name, such as {@code sales/part-0.parquet}, of the file of one of this snapshot's splits. */
     public String getFileName(long fileId) {
         return pinnedSets.stream()

@@ -2,7 +2,7 @@ package dev.zaffre.storage;
 
 import dev.zaffre.transport.RequestType;
 
-/** The requests that add and drain workers. Only the designated writer accepts them, and each is idempotent. */
+/** The requests that add and drain workers. Each is idempotent. */
 public final class WorkerAdministration {
     /** Moves a share of the files to a connected worker, and cancels its drain. The response confirms durability. */
     public static final RequestType<WorkerChange, WorkerShare> ADD_WORKER =

@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -131,17 +130,6 @@ final class WorkerCalls {
 
     static List<String> getIds(List<Worker> workers) {
         return workers.stream().map(Worker::id).toList();
-    }
-
-    /** Calls every worker at once, and returns the ids of those that succeed. */
-    static <H> List<String> listSucceedingWorkers(
-            List<Worker> workers, RequestType<H, Empty> type, Function<Worker, H> createRequest) {
-        List<CompletableFuture<Empty>> calls =
-                callAndWait(workers, type, createRequest, CatalogPublisher.PUBLICATION_TIMEOUT);
-        return IntStream.range(0, workers.size())
-                .filter(index -> !calls.get(index).isCompletedExceptionally())
-                .mapToObj(index -> workers.get(index).id())
-                .toList();
     }
 
     /** Returns the completed call of each worker. */

@@ -44,6 +44,7 @@ public final class WorkerStorage implements AutoCloseable {
             Thread.ofPlatform().name("storage-", 0).daemon().factory());
     private final CompletableFuture<Empty> drained = new CompletableFuture<>();
     private final Path nodeDirectory;
+    private final NodeCatalog catalog;
     private final Reconciler reconciler;
     private final FileRewriter rewriter;
     private final ScanResources scanResources;
@@ -54,9 +55,11 @@ public final class WorkerStorage implements AutoCloseable {
         nodeDirectory = options.directory();
         StorageDirectory directory = new StorageDirectory(nodeDirectory);
         try {
+            catalog = NodeCatalog.start(options, new BlockingHandlers(transport, executor), directory, false);
             reconciler = new Reconciler(
                     transport,
-                    configuration.get(NodeSettings.RACK),
+                    catalog.service().getNode(),
+                    catalog.blobs(),
                     directory,
                     configuration.get(StorageSettings.RECOVERY_TIMEOUT),
                     configuration.get(StorageSettings.REPAIR_RATE));
@@ -83,6 +86,7 @@ public final class WorkerStorage implements AutoCloseable {
      * each new connection. The future completes when the coordinator knows the files.
      */
     public CompletableFuture<?> connect(Connection coordinator) {
+        catalog.service().addCoordinator(coordinator);
         return reconciler.addCoordinator(coordinator);
     }
 
@@ -124,6 +128,7 @@ public final class WorkerStorage implements AutoCloseable {
 
     @Override
     public void close() {
+        catalog.service().close();
         executor.shutdownNow();
         scanResources.close();
     }
@@ -137,23 +142,12 @@ public final class WorkerStorage implements AutoCloseable {
         transport.registerHandler(StorageMessages.RECONCILE, (_, _, _) -> reconciler.requestRound());
         transport.registerHandler(StorageMessages.STOP, (_, _, _) -> drained.complete(Empty.INSTANCE));
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
-        handlers.register(
-                StorageMessages.COUNT_QUERIES, (writer, _) -> new QueryCount(reconciler.countQueries(writer)));
+        handlers.register(StorageMessages.COUNT_QUERIES, (_, _) -> new QueryCount(reconciler.countQueries()));
         handlers.register(StorageMessages.COPY_FILES, (_, request) -> {
-            reconciler.beginChange();
             reconciler.copyFiles(request.copies());
             return Empty.INSTANCE;
         });
-        handlers.register(StorageMessages.PREPARE_CATALOG, (writer, preparation) -> {
-            reconciler.prepareCatalog(writer, preparation);
-            return Empty.INSTANCE;
-        });
-        handlers.register(StorageMessages.PULL_CATALOG, (coordinator, _) -> {
-            reconciler.pullCatalog(coordinator);
-            return Empty.INSTANCE;
-        });
         handlers.register(ShardImport.IMPORT_DIRECTORY, (_, request) -> {
-            reconciler.beginChange();
             ShardImport.Shard shard = ShardImport.storeShard(request, nodeDirectory, reconciler.getFiles());
             reconciler.reportFiles();
             return shard;

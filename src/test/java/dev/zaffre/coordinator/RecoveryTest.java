@@ -11,8 +11,6 @@ import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.storage.LocalImport;
-import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.NodeEndpoints;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
@@ -23,7 +21,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -203,26 +200,6 @@ class RecoveryTest {
         }
         assertThat(sortedRows.equals(QueryRows.fetchAll(client, sorted))).isTrue();
         waitUntilWorkersAreIdle();
-    }
-
-    @Test
-    void aQueryReadsAChangeThatItsCoordinatorMissedWhileItWasCutOff() throws IOException {
-        Path sources = stateDirectory.resolve("data");
-        DuckDb.writeParquet(sources.resolve("t/a.parquet"), "SELECT 1 AS id");
-        cluster = TestCluster.start(sources, stateDirectory, 1, List.of(), Map.of());
-        client = cluster.createClient();
-        cluster.stopNode("worker-0");
-        DuckDb.writeParquet(sources.resolve("t/b.parquet"), "SELECT 2 AS id");
-        new LocalImport(Map.of("worker-0", cluster.getDirectory("worker-0")), List.of(), 1)
-                .importTables(sources, Set.of());
-
-        try (Query query = client.submit(QueryRequest.of("SELECT id FROM t"))) {
-            cluster.startWorker("worker-0");
-
-            List<String> rows = new ArrayList<>();
-            QueryRows.appendRemainingPages(query, rows);
-            assertThat(rows).hasSize(2);
-        }
     }
 
     @Test

@@ -4,7 +4,6 @@ import static dev.zaffre.storage.StorageCluster.WRITER;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -14,17 +13,12 @@ import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
-import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.testing.DuckDb;
-import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -232,7 +226,7 @@ class ReplicationTest {
     @Test
     void pinnedVersionOutlivesAReplacementOnEveryCoordinator() {
         cluster.startNodes(3);
-        CoordinatorStorage reader = cluster.startCoordinator("coordinator-1");
+        CoordinatorStorage reader = cluster.addCoordinator("coordinator-1");
         TableSnapshot pinned = reader.pinTables();
 
         changeTable(Action.REPLACE, "T", 1_000);
@@ -257,39 +251,15 @@ class ReplicationTest {
     @Test
     void replacedFilesStayUntilADisconnectedCoordinatorReturns() {
         cluster.startNodes(3);
-        cluster.startCoordinator("coordinator-1");
+        cluster.addCoordinator("coordinator-1");
         cluster.stopNode("coordinator-1");
 
         changeTable(Action.REPLACE, "t", 1_000);
         changeTable(Action.REPLACE, "t", 2_000);
         assertThat(countCopies()).isEqualTo(3 * 2 * FILE_COUNT);
 
-        cluster.startCoordinator("coordinator-1");
+        cluster.addCoordinator("coordinator-1");
         waitUntil("unneeded copies are deleted", () -> countCopies() == 2 * FILE_COUNT);
-    }
-
-    @Test
-    void aCoordinatorNeedsHalfOfTheWorkers() {
-        cluster.startNodes(3);
-        CoordinatorStorage reader = cluster.startCoordinator("coordinator-1");
-        cluster.stopNode("worker-1");
-        cluster.stopNode("worker-2");
-        waitUntil("the coordinator refuses", () -> catchThrowable(reader::requireCurrentCatalog) != null);
-
-        cluster.startWorker("worker-1");
-        reader.requireCurrentCatalog();
-    }
-
-    @Test
-    void aWorkerThatRejoinsBeforeItIsDroppedRevealsAMissedChange() {
-        cluster.startNodes(3);
-        new LocalImport(Map.of("worker-0", cluster.getNodeDirectory("worker-0")), List.of(), 1)
-                .importTables(cluster.getDataDirectory(), Set.of());
-
-        try (TableSnapshot snapshot = cluster.getWriter().pinTables();
-                Transport _ = cluster.replaceWorker("worker-0")) {
-            assertThat(snapshot.mayBeStale()).isTrue();
-        }
     }
 
     @Test
@@ -306,10 +276,10 @@ class ReplicationTest {
 
         CoordinatorStorage coordinator = cluster.startCoordinator(WRITER);
         cluster.startWorker("worker-0");
-        assertThat(coordinator.whenReady()).isNotDone();
         cluster.startWorker("worker-1");
-        assertThat(coordinator.whenReady()).isDone();
+        assertFails(coordinator::pinTables, ErrorCode.BUSY, "worker-2] do not respond");
         cluster.startWorker("worker-2");
+        StorageCluster.waitForLease(coordinator);
         assertThat(cluster.readTable("t")).isEqualTo(createRows(1_000));
 
         cluster.close();
@@ -335,73 +305,15 @@ class ReplicationTest {
     @Test
     void invalidChangesAreRefusedAndChangeNothing() throws IOException {
         cluster.startNodes(3);
-        cluster.startCoordinator("coordinator-1");
+        cluster.addCoordinator("coordinator-1");
         Path bad = Files.createDirectory(root.resolve("bad"));
         Files.writeString(bad.resolve("a.parquet"), "text");
         TableChange replacement = new TableChange(Action.REPLACE, "t", new Source(bad.toString(), false, 0));
-        TableChange drop = new TableChange(Action.DROP, "t", null);
 
         assertFails(() -> changeTable(Action.ADD, "t", 1), ErrorCode.INVALID_REQUEST, "already exists");
         assertFails(() -> changeTable(Action.REPLACE, "u", 1), ErrorCode.INVALID_REQUEST, "does not exist");
         assertFails(() -> cluster.changeTable(WRITER, replacement), ErrorCode.DATA_CORRUPT, "t/a.parquet");
-        assertFails(() -> cluster.changeTable("coordinator-1", drop), ErrorCode.INVALID_REQUEST, WRITER);
-        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
-        cluster.stopNode("worker-1");
-        cluster.stopNode("worker-2");
-        assertFails(() -> cluster.changeTable(WRITER, drop), ErrorCode.DATA_UNAVAILABLE, "half of the workers");
-    }
 
-    @Test
-    void unconfirmedChangeThatAMinorityRevivesHasItsFiles() throws IOException {
-        loseChangeThatOnlyWorker2Stored();
-
-        restartWorker("worker-2");
-
-        assertThat(cluster.readTable("t")).isEqualTo(createRows(1_000));
-    }
-
-    @Test
-    void confirmedChangeSupersedesALostUnconfirmedOne() throws IOException {
-        loseChangeThatOnlyWorker2Stored();
-        changeTable(Action.REPLACE, "t", 2_000);
-        cluster.close();
-        cluster.eraseDisk(WRITER);
-
-        cluster.startCoordinator(WRITER);
-        WORKERS.reversed().forEach(cluster::startWorker);
-        WORKERS.forEach(cluster::waitUntilCaughtUp);
-
-        assertThat(cluster.readTable("t")).isEqualTo(createRows(2_000));
-    }
-
-    @Test
-    void aChangeExceedsAGenerationThatWasReservedBeforeTheClockWentBack() throws IOException {
-        long futureGeneration = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
-        new StorageDirectory(cluster.getNodeDirectory("worker-1")).writeReservedGeneration(futureGeneration);
-        cluster.startNodes(2);
-
-        cluster.changeTable(WRITER, new TableChange(Action.DROP, "t", null));
-
-        StorageDirectory directory = new StorageDirectory(cluster.getNodeDirectory("worker-0"));
-        assertThat(directory.readCatalog().generation())
-                .isGreaterThan(futureGeneration)
-                .isEqualTo(directory.readReservedGeneration());
-    }
-
-    /** Leaves the writer and the other workers running with the previous catalog and the files of both versions. */
-    private void loseChangeThatOnlyWorker2Stored() throws IOException {
-        List<String> majority = WORKERS.subList(0, 2);
-        for (String id : majority) {
-            cluster.copyDisk(id, "old-" + id);
-        }
-        cluster.startNodes(3);
-        changeTable(Action.REPLACE, "t", 1_000);
-        cluster.close();
-        cluster.eraseDisk(WRITER);
-        for (String id : majority) {
-            cluster.copyDisk("old-" + id, id);
-        }
-        cluster.startNodes(2);
         assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
     }
 

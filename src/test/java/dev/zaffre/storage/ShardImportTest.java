@@ -8,14 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
-import dev.zaffre.storage.manifest.CatalogState;
-import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,21 +54,16 @@ class ShardImportTest {
     }
 
     @Test
-    void aWriterWithoutItsDiskWaitsForAMajority() throws IOException {
+    void aFewWorkersStoreTheManifestForACoordinatorThatLosesItsDisk() throws IOException {
         cluster.changeTable(WRITER, IMPORT);
-        assertThat(cluster.listFiles(WRITER, ".manifest")).isNotEmpty();
-        assertThat(hasTable(cluster.startCoordinator("coordinator-1"))).isTrue();
-        cluster.close();
+        assertThat(WORKER_IDS)
+                .filteredOn(id -> !cluster.listFiles(id, ".manifest").isEmpty())
+                .hasSizeBetween(2, 4);
+        cluster.stopNode(WRITER);
         cluster.eraseDisk(WRITER);
 
-        CoordinatorStorage writer = cluster.startCoordinator(WRITER);
-        listEverySecondWorker(0).forEach(cluster::startWorker);
-        assertThatThrownBy(writer::pinTables).hasMessageContaining("waits for a majority");
-        assertThatThrownBy(() -> cluster.changeTable(WRITER, IMPORT)).hasMessageContaining("until a majority");
-        cluster.startWorker(WORKER_IDS.get(1));
-        assertThat(hasTable(writer)).isTrue();
+        cluster.addCoordinator(WRITER);
 
-        listEverySecondWorker(3).forEach(cluster::startWorker);
         assertThat(readIds()).isEqualTo(LongStream.range(0, FILE_COUNT).boxed().toList());
     }
 
@@ -106,15 +98,11 @@ class ShardImportTest {
         Files.writeString(getShardDirectory(7).resolve("notes.txt"), "These are not rows.");
         assertThatThrownBy(() -> cluster.changeTable(WRITER, IMPORT))
                 .hasMessageContainingAll(WORKER_IDS.get(7), "t/notes.txt");
-        assertThat(readCatalog().blobIdsByTable()).isEmpty();
+        assertThat(hasTable(cluster.getWriter())).isFalse();
     }
 
     private Path getShardDirectory(int workerIndex) {
         return cluster.getNodeDirectory(WORKER_IDS.get(workerIndex)).resolve("shard");
-    }
-
-    private CatalogState readCatalog() {
-        return new StorageDirectory(cluster.getNodeDirectory(WRITER)).readCatalog();
     }
 
     private List<Split> listSplits() {
@@ -131,12 +119,6 @@ class ShardImportTest {
 
     private List<Object> readIds() {
         return cluster.readTable("t").stream().map(List::getFirst).toList();
-    }
-
-    private static List<String> listEverySecondWorker(int firstIndex) {
-        return IntStream.iterate(firstIndex, index -> index < WORKER_COUNT, index -> index + 2)
-                .mapToObj(WORKER_IDS::get)
-                .toList();
     }
 
     private static boolean hasTable(CoordinatorStorage coordinator) {

@@ -123,7 +123,7 @@ public final class StorageBenchmark {
     private void measureRecovery() {
         long heapBytes = measureHeap();
         printDuration("start of a coordinator without a disk", () -> {
-            CoordinatorStorage reader = cluster.startCoordinator("coordinator-1");
+            CoordinatorStorage reader = cluster.addCoordinator("coordinator-1");
             reader.pinTables().close();
         });
         System.out.printf("heap of that coordinator and its connections: %,d bytes%n", measureHeap() - heapBytes);

@@ -79,7 +79,7 @@ final class StorageCluster implements AutoCloseable {
     List<String> importTables(int workerCount, int replicaCount, String... skippedTableNames) {
         Map<String, Path> directories = new TreeMap<>();
         listWorkerIds(workerCount).forEach(id -> directories.put(id, root.resolve(id)));
-        return new LocalImport(directories, List.of(root.resolve(WRITER)), replicaCount)
+        return new LocalImport(directories, Map.of(WRITER, root.resolve(WRITER)), replicaCount)
                 .importTables(getDataDirectory(), Set.of(skippedTableNames));
     }
 
@@ -88,11 +88,23 @@ final class StorageCluster implements AutoCloseable {
         startCoordinator(WRITER);
         listWorkerIds(workerCount).forEach(this::startWorker);
         workers.keySet().forEach(this::waitUntilCaughtUp);
+        waitForLease(getWriter());
+    }
+
+    /** Starts a coordinator, and waits until it serves. */
+    CoordinatorStorage addCoordinator(String id) {
+        CoordinatorStorage coordinator = startCoordinator(id);
+        waitForLease(coordinator);
+        return coordinator;
+    }
+
+    static void waitForLease(CoordinatorStorage coordinator) {
+        Polling.waitUntil("the coordinator has a lease", coordinator::hasLease);
     }
 
     CoordinatorStorage startCoordinator(String id) {
         Transport transport = new Transport(createOptions(id), new Metrics());
-        Coordinator coordinator = new Coordinator(transport, new CoordinatorStorage(createOptions(id), transport));
+        Coordinator coordinator = new Coordinator(transport, new CoordinatorStorage(createOptions(id), transport, 1));
         transport.start();
         coordinators.put(id, coordinator);
         workers.values().forEach(worker -> connect(worker, coordinator));
@@ -134,18 +146,10 @@ final class StorageCluster implements AutoCloseable {
                 .connect(coordinators.get(WRITER).transport().getAddress())
                 .call(
                         StorageMessages.REPORT,
-                        new StorageMessages.Report(transport.getAddress(), "", 0, 0, 0, Set.of(), Set.of()),
+                        new StorageMessages.Report(transport.getAddress(), "", null, Set.of(), Set.of(), Set.of()),
                         Duration.ofSeconds(30))
                 .join();
         return transport;
-    }
-
-    /** Starts a worker again while the coordinators still have the connections of its last process, which it returns. */
-    Transport replaceWorker(String id) {
-        Worker previous = workers.get(id);
-        previous.storage().close();
-        startWorker(id);
-        return previous.transport();
     }
 
     void waitUntilCaughtUp(String workerId) {

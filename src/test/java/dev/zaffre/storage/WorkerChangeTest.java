@@ -69,7 +69,7 @@ class WorkerChangeTest {
     @Test
     void aDrainedWorkerStopsOnlyAfterTheEarlierQueriesOfEveryCoordinator() {
         startCluster(2, 1);
-        CoordinatorStorage reader = cluster.startCoordinator("coordinator-1");
+        CoordinatorStorage reader = cluster.addCoordinator("coordinator-1");
         TableSnapshot earlier = reader.pinTables();
 
         assertThat(drainWorker("worker-0")).isEqualTo(new DrainStatus(true, 1));

@@ -54,7 +54,7 @@ public class EmbeddedCluster implements AutoCloseable {
         }
         Set<String> lookupTableNames =
                 lookupTables.stream().map(table -> table.split(":", -1)[0]).collect(Collectors.toSet());
-        new LocalImport(workerDirectories, List.of(getDirectory(COORDINATOR)), Math.min(2, workerCount))
+        new LocalImport(workerDirectories, Map.of(COORDINATOR, getDirectory(COORDINATOR)), Math.min(2, workerCount))
                 .importTables(dataDirectory, lookupTableNames);
         if (!lookupTables.isEmpty()) {
             nodesById.put(

@@ -17,11 +17,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster {
     private static final String HOST = "127.0.0.1";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Path stateDirectory;
@@ -62,11 +63,15 @@ public final class LocalCluster {
         }
     }
 
-    /** Replaces the process of a node, which may be running, paused or dead, and waits until the new one serves. */
+    /**
+     * Replaces the process of a node, which may be running, paused or dead. Waits until the new one serves, or only lacks a
+     * quorum of the catalog, so that stopped nodes can be restarted one at a time.
+     */
     public NodeEntry restartNode(String id) throws IOException, InterruptedException {
         ClusterState.read(stateDirectory).getNode(id);
         StartingNode startingNode = relaunchNode(id);
-        awaitServing(List.of(startingNode));
+        ClusterState cluster = ClusterState.read(stateDirectory);
+        awaitServing(List.of(startingNode), node -> lacksQuorum(cluster, node));
         return startingNode.entry();
     }
 
@@ -197,11 +202,7 @@ public final class LocalCluster {
     }
 
     private List<String> importTables(ClusterState cluster) throws IOException {
-        Map<String, Path> workerDirectories = new LinkedHashMap<>();
-        cluster.getNodes(Role.WORKER).forEach(node -> workerDirectories.put(node.id(), Path.of(node.directory())));
-        List<Path> coordinatorDirectories = cluster.getNodes(Role.COORDINATOR).stream()
-                .map(node -> Path.of(node.directory()))
-                .toList();
+
         ClusterOptions options = cluster.options();
         Set<String> skippedNames = options.lookupTables().stream()
                 .map(table -> table.split(":", 2)[0])
@@ -213,24 +214,57 @@ public final class LocalCluster {
         if (Path.of(options.dataDirectory()).equals(stateDirectory.getParent())) {
             skippedNames.add(stateDirectory.getFileName().toString());
         }
-        return new LocalImport(workerDirectories, coordinatorDirectories, options.replicaCount())
+        return new LocalImport(
+                        mapDirectories(cluster, Role.WORKER),
+                        mapDirectories(cluster, Role.COORDINATOR),
+                        options.replicaCount())
                 .setClusteringKeys(options.clusteringKeys())
                 .importTables(Path.of(options.dataDirectory()), skippedNames);
+    }
+
+    private static Map<String, Path> mapDirectories(ClusterState cluster, Role role) {
+        return cluster.getNodes(role).stream()
+                .collect(Collectors.toMap(NodeEntry::id, node -> Path.of(node.directory())));
+    }
+
+    /** Returns whether a node that has started can only be waiting for other nodes, which are stopped or paused. */
+    private static boolean lacksQuorum(ClusterState cluster, NodeEntry node) {
+        return new NodeProcess(node).isLive()
+                && cluster.getNodes(Role.COORDINATOR).stream()
+                        .map(NodeProcess::new)
+                        .noneMatch(process -> process.isActive() && process.isHealthy())
+                && !cluster.nodes().stream()
+                        .filter(other -> other.role() != Role.LOOKUP_SIMULATOR
+                                && !other.id().equals(node.id()))
+                        .map(NodeProcess::new)
+                        .allMatch(NodeProcess::isActive);
     }
 
     /** A restarted coordinator must not wait for workers that are down. */
     private static int countActiveWorkers(ClusterState cluster) {
         return (int) cluster.getNodes(Role.WORKER).stream()
                 .map(NodeProcess::new)
-                .filter(process -> process.isRunning() && !process.isPaused())
+                .filter(NodeProcess::isActive)
                 .count();
     }
 
     private static void awaitServing(List<StartingNode> nodes) throws IOException, InterruptedException {
+        awaitServing(nodes, _ -> false);
+    }
+
+    /** Stops waiting for a node once {@code isBlocked} has held for {@link #QUORUM_TIMEOUT}. */
+    private static void awaitServing(List<StartingNode> nodes, Predicate<NodeEntry> isBlocked)
+            throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         for (StartingNode awaitedNode : nodes) {
             NodeEntry entry = awaitedNode.entry();
+            long unblockedNanos = System.nanoTime();
             while (!new NodeProcess(entry).isHealthy()) {
+                if (!isBlocked.test(entry)) {
+                    unblockedNanos = System.nanoTime();
+                } else if (System.nanoTime() - unblockedNanos > QUORUM_TIMEOUT.toNanos()) {
+                    break;
+                }
                 for (StartingNode node : nodes) {
                     node.requireAlive();
                 }

@@ -22,6 +22,7 @@ public record NodeProcess(NodeEntry node) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
     private static final int HEALTH_TIMEOUT_MILLIS = 2000;
 
+    /** From the most available to the least. */
     public enum State {
         SERVING,
         /** Running, but starting or unhealthy. */
@@ -96,10 +97,22 @@ public record NodeProcess(NodeEntry node) {
         return readProcessFile("status").contains("State:\tT");
     }
 
+    boolean isActive() {
+        return isRunning() && !isPaused();
+    }
+
     boolean isHealthy() {
+        return probePath("/health");
+    }
+
+    boolean isLive() {
+        return probePath("/health/live");
+    }
+
+    private boolean probePath(String path) {
         try {
-            HttpURLConnection connection = (HttpURLConnection)
-                    node.httpUrl().resolve("/health").toURL().openConnection(Proxy.NO_PROXY);
+            HttpURLConnection connection =
+                    (HttpURLConnection) node.httpUrl().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
             String caFile = node.caFile();
             if (caFile != null && connection instanceof HttpsURLConnection secure) {
                 secure.setSSLSocketFactory(

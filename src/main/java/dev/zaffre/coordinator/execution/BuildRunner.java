@@ -17,7 +17,7 @@ record BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor mon
         CompletableFuture<List<List<Object>>> rows = new CompletableFuture<>();
         QueryScope scope = new QueryScope(owner);
         var _ = rows.whenComplete((_, _) -> scope.cancel());
-        TableSnapshot tables = services.storage().pinTables();
+        TableSnapshot tables = services.storage().pinTablesWithoutLease();
         BlockingTasks.start(() -> {
             try (tables) {
                 CollectingTarget target =

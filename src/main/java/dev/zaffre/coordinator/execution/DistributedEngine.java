@@ -97,7 +97,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
 
     private CompletableFuture<?> prepareImages(TableSnapshot proposed) {
         List<TableSchema> newVersions = new ArrayList<>(proposed.listTables());
-        try (TableSnapshot current = services.storage().pinTables()) {
+        try (TableSnapshot current = services.storage().pinTablesWithoutLease()) {
             newVersions.removeAll(Set.copyOf(current.listTables()));
         }
         return services.images()

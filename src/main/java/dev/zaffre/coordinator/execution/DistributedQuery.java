@@ -19,7 +19,6 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +29,6 @@ final class DistributedQuery implements PreparedQuery {
 
     record PinnedPlan(QueryPlan plan, TableSnapshot tables) {}
 
-    /** Ends the execution of a plan whose tables may have been replaced before the query was submitted. */
-    private static final class StalePlanException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-    }
-
-    private final Supplier<PinnedPlan> planner;
     private final ExecutionServices services;
     private final PlanMonitor monitor;
     private final QueryScope scope;
@@ -48,16 +41,16 @@ final class DistributedQuery implements PreparedQuery {
 
     private volatile @Nullable Double releasedAfterMillis;
 
-    private volatile QueryPlan plan;
-    private volatile TableSnapshot tables;
-    private volatile PlanExecution execution;
+    private final QueryPlan plan;
+    private final TableSnapshot tables;
+    private final PlanExecution execution;
 
     DistributedQuery(Supplier<PinnedPlan> planner, QueryOwner owner, ExecutionServices services) {
         scope = new QueryScope(owner);
         PinnedPlan pinned = planner.get();
         plan = pinned.plan();
         tables = pinned.tables();
-        this.planner = planner;
+
         this.services = services;
         monitor = new PlanMonitor(plan.analyzedPlan() != null);
         execution = new PlanExecution(plan.getExecutedPlan(), tables, services, scope, monitor);
@@ -113,7 +106,7 @@ final class DistributedQuery implements PreparedQuery {
     private void run(String queryId, ResultWriter writer) {
         try {
             if (plan.analyzedPlan() == null) {
-                spoolResult(writer);
+                execution.run(new SpoolTarget(plan, writer, services.memoryShortage()));
             } else {
                 QueryPlan report = MetadataStatements.createTextPlan(analyzePlan());
                 new PlanExecution(report, tables, services, scope, new PlanMonitor(false))
@@ -130,33 +123,6 @@ final class DistributedQuery implements PreparedQuery {
             end.complete(null);
         }
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
-    }
-
-    private void spoolResult(ResultWriter writer) {
-        try {
-            execution.run(new SpoolTarget(plan, writer, services.memoryShortage()), () -> {
-                // A query that has delivered rows began before the coordinator was cut off.
-                if (tables.mayBeStale() && writer.tryReset()) {
-                    throw new StalePlanException();
-                }
-            });
-        } catch (StalePlanException _) {
-            replacePlan();
-            spoolResult(writer);
-        }
-    }
-
-    private void replacePlan() {
-        PinnedPlan pinned = planner.get();
-        tables.close();
-        tables = pinned.tables();
-        if (!pinned.plan().columns().equals(plan.columns())) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "The query's columns changed with a table while the coordinator was cut off from the workers");
-        }
-        plan = pinned.plan();
-        execution = new PlanExecution(plan, tables, services, scope, monitor);
     }
 
     /** Runs the plan without keeping its rows, and returns the text of EXPLAIN ANALYZE. */

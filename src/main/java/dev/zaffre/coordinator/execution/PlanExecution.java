@@ -72,7 +72,6 @@ final class PlanExecution {
     private long queuedSinceNanos = System.nanoTime();
     private long attemptStartNanos;
     private Duration backoff = Duration.ZERO;
-    private Runnable planCheck = () -> {};
     private boolean wasSuspended;
     private boolean wasRejected;
     private boolean needsCurrentView;
@@ -105,12 +104,6 @@ final class PlanExecution {
     /** Throws BUSY if the workers cannot take another plan of this size soon. */
     void checkCapacity() {
         admission.checkCapacity();
-    }
-
-    /** {@code checkPlan} runs before each attempt and after each failure. Its exception ends the execution. */
-    void run(ResultTarget target, Runnable checkPlan) {
-        planCheck = checkPlan;
-        run(target);
     }
 
     /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
@@ -217,12 +210,8 @@ final class PlanExecution {
             attemptStartNanos = System.nanoTime();
             // The builder of an image may have joined after the last view was made.
             placement = placeAttempt(request, services.views().getView(needsCurrentView || buildsImage));
-            if (request.plan().requiresWorkers()) {
-                services.storage().requireCurrentCatalog();
-            }
             retries.recordAttempt(placement.workers());
             AttemptSpec spec = createSpec(request.plan(), placement, attemptMonitor.isTimed());
-            planCheck.run();
             outcome = new AttemptGroup(services, placement, spec, createOwner(request, target, permit))
                     .run(retries, scope, attemptMonitor);
         } catch (ZaffreException failure) {
@@ -255,7 +244,6 @@ final class PlanExecution {
 
     private void recordFailure(ZaffreException failure) {
         acknowledgement.completeExceptionally(failure);
-        planCheck.run();
         wasRejected = failure.getCode() == ErrorCode.BUSY;
         needsCurrentView =
                 failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT;

@@ -1,9 +1,12 @@
 package dev.zaffre.storage.manifest;
 
 import com.google.common.collect.Maps;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The catalog that every node stored in format 3.
@@ -20,14 +23,32 @@ public record Format3Catalog(
         Map<String, String> manifestIds,
         Map<String, List<String>> stripeIds,
         Map<String, Import> imports) {
+    /** Stores a blob durably. */
+    public interface BlobWriter {
+        void writeBlob(byte[] bytes) throws IOException;
+    }
+
     /** See {@link CatalogState.Import}. */
     public record Import(String sourceFingerprint, String manifestId) {}
+
+    public Set<String> listStripeIds() {
+        return stripeIds.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+    }
+
+    /** Stores each manifest of {@link #toState} as the concatenation of its stripes. */
+    public void joinStripes(ManifestCodec.BlobReader stripes, BlobWriter manifests) throws IOException {
+        for (List<String> ids : stripeIds.values()) {
+            ByteArrayOutputStream manifest = new ByteArrayOutputStream();
+            for (String stripeId : ids) {
+                manifest.write(stripes.readBlob(stripeId));
+            }
+            manifests.writeBlob(manifest.toByteArray());
+        }
+    }
 
     /** Returns the same tables in format 4, where each of these manifests is one blob. */
     public CatalogState toState() {
         return new CatalogState(
-                clusterId,
-                generation,
                 workerIds,
                 drainedWorkerIds,
                 Maps.transformValues(manifestIds, List::of),

@@ -54,9 +54,7 @@ public final class MetadataCodec {
         InputStream body = new ByteArrayInputStream(bytes, HEADER_SIZE, bytes.length - HEADER_SIZE);
 
         try {
-            if (version == MIN_FORMAT_VERSION && recordClass == CatalogState.class) {
-                return recordClass.cast(decode(bytes, Format3Catalog.class).toState());
-            }
+
             T value = Json.BINARY.readValue(new InflaterInputStream(body), recordClass);
             if (value == null) {
                 throw createFormatError(recordClass, "it is null");

@@ -12,7 +12,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +32,7 @@ public final class StorageDirectory {
     public static final String CATALOG_NAME = "catalog";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageDirectory.class);
-    private static final String RESERVATION_NAME = "reservation";
+
     private static final String MANIFEST_SUFFIX = ".manifest";
     private static final String STAGING_PREFIX = "staging-";
     private static final String TEMPORARY_SUFFIX = ".tmp";
@@ -41,8 +40,7 @@ public final class StorageDirectory {
     private static final Pattern VALID_NAME = Pattern.compile("[0-9a-z][0-9a-z.]*");
 
     private final Path root;
-
-    private record Reservation(long generation) {}
+    private volatile boolean isRootDurable;
 
     /** Writes the content of a new file. */
     public interface ContentWriter {
@@ -72,24 +70,9 @@ public final class StorageDirectory {
         return root.resolve(name);
     }
 
-    public CatalogState readCatalog() {
-        CatalogState catalog = readRecord(CATALOG_NAME, CatalogState.class);
-        return catalog == null ? CatalogState.EMPTY : catalog;
-    }
-
     public @Nullable FileIndex readIndex(long fileId) {
         FileIndex index = readRecord(getIndexName(fileId), FileIndex.class);
         return index != null && index.file().id() == fileId ? index : null;
-    }
-
-    /** Returns the last argument of {@link #writeReservedGeneration}, or 0. */
-    public long readReservedGeneration() {
-        Reservation reservation = readRecord(RESERVATION_NAME, Reservation.class);
-        return reservation == null ? 0 : reservation.generation();
-    }
-
-    public void writeReservedGeneration(long generation) throws IOException {
-        writeBytes(RESERVATION_NAME, MetadataCodec.encode(new Reservation(generation)));
     }
 
     /** Returns a manifest blob, if its content matches {@code blobId}. */
@@ -116,16 +99,11 @@ public final class StorageDirectory {
         return blobId;
     }
 
-    /** Replaces the catalog, and deletes the blobs other than {@code blobIds}, which are already stored. */
-    public void writeCatalog(CatalogState catalog, Collection<String> blobIds) throws IOException {
-        writeBytes(CATALOG_NAME, MetadataCodec.encode(catalog));
-        Set<String> currentNames =
-                blobIds.stream().map(StorageDirectory::getBlobName).collect(Collectors.toSet());
-        for (String name : listNames()) {
-            if (name.endsWith(MANIFEST_SUFFIX) && !currentNames.contains(name)) {
-                Files.deleteIfExists(root.resolve(name));
-            }
-        }
+    public Set<String> listBlobIds() throws IOException {
+        return listNames().stream()
+                .filter(name -> name.endsWith(MANIFEST_SUFFIX))
+                .map(name -> name.replace(MANIFEST_SUFFIX, ""))
+                .collect(Collectors.toSet());
     }
 
     public void writeIndex(FileIndex index) throws IOException {
@@ -189,7 +167,7 @@ public final class StorageDirectory {
         }
     }
 
-    private <T extends Record> @Nullable T readRecord(String name, Class<T> recordClass) {
+    <T extends Record> @Nullable T readRecord(String name, Class<T> recordClass) {
         byte[] bytes = readBytes(name);
         try {
             return bytes == null ? null : MetadataCodec.decode(bytes, recordClass);
@@ -199,7 +177,7 @@ public final class StorageDirectory {
         }
     }
 
-    private byte @Nullable [] readBytes(String name) {
+    byte @Nullable [] readBytes(String name) {
         try {
             return Files.readAllBytes(resolve(name));
         } catch (NoSuchFileException e) {
@@ -213,7 +191,7 @@ public final class StorageDirectory {
         }
     }
 
-    private void writeBytes(String name, byte[] bytes) throws IOException {
+    void writeBytes(String name, byte[] bytes) throws IOException {
         writeFile(name, channel -> FileChannels.writeFully(channel, ByteBuffer.wrap(bytes)));
     }
 
@@ -230,8 +208,9 @@ public final class StorageDirectory {
             Files.deleteIfExists(temporary);
         }
         syncDirectory(root);
-        if (name.equals(CATALOG_NAME)) {
+        if (!isRootDurable) {
             syncDirectory(root.resolve(".."));
+            isRootDurable = true;
         }
     }
 

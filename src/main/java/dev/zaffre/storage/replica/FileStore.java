@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +30,18 @@ public final class FileStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileStore.class);
 
     private final StorageDirectory directory;
+    private final LongConsumer storeListener;
     private final Runnable withdrawalListener;
     private final Map<Long, LocalFile> heldFiles = new ConcurrentHashMap<>();
     private final Map<Long, String> damagedFileNames = new ConcurrentHashMap<>();
 
-    /** {@code withdrawalListener} runs on the thread that found a damaged copy, and may block it. */
-    FileStore(StorageDirectory directory, Runnable withdrawalListener) throws IOException {
+    /**
+     * {@code storeListener} gets the id of each file before it is stored or restored. {@code withdrawalListener} runs on the
+     * thread that found a damaged copy, and may block it.
+     */
+    FileStore(StorageDirectory directory, LongConsumer storeListener, Runnable withdrawalListener) throws IOException {
         this.directory = directory;
+        this.storeListener = storeListener;
         this.withdrawalListener = withdrawalListener;
         for (long fileId : directory.listFileIds()) {
             FileIndex index = directory.readIndex(fileId);
@@ -62,6 +68,7 @@ public final class FileStore {
 
     /** Stores a copy durably, and holds it. */
     public void writeCopy(FileIndex index, StorageDirectory.ContentWriter content) throws IOException {
+        storeListener.accept(index.file().id());
         directory.writeCopy(index, content);
         addFile(index);
     }
@@ -99,6 +106,7 @@ public final class FileStore {
 
     /** Holds the copy on disk if it is intact, as after a transient read error. Returns whether it is. */
     boolean restoreFromDisk(long fileId) {
+        storeListener.accept(fileId);
         try {
             FileIndex index = directory.readIndex(fileId);
             if (index == null) {

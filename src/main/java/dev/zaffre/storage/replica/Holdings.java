@@ -41,9 +41,6 @@ public final class Holdings {
     @GuardedBy("this")
     private long lastAdditionNanos = startNanos;
 
-    @GuardedBy("this")
-    private long reservedGeneration;
-
     private final AtomicLong changeCount = new AtomicLong();
     private final LongPredicate isReferenced;
 
@@ -97,11 +94,6 @@ public final class Holdings {
         return lastAdditionNanos;
     }
 
-    /** Returns the highest generation that any worker has reported as reserved. */
-    public synchronized long getReservedGeneration() {
-        return reservedGeneration;
-    }
-
     /** Replaces the worker's last report. Its holdings end when {@code connection} closes. */
     public void addReport(Connection connection, Report report) {
         Worker worker = new Worker(connection.getPeer().nodeId(), connection, report);
@@ -119,7 +111,7 @@ public final class Holdings {
 
     private synchronized @Nullable Worker putWorker(Worker worker) {
         Worker previous = workers.put(worker.id(), worker);
-        reservedGeneration = Math.max(reservedGeneration, worker.report().reservedGeneration());
+
         Set<Long> previousFileIds =
                 previous == null ? Set.of() : previous.report().heldFileIds();
         updateHolders(worker.id(), previousFileIds, worker.report().heldFileIds());

@@ -1,10 +1,11 @@
 package dev.zaffre.storage.replica;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.catalog.CatalogNode;
 import dev.zaffre.common.NodeAddress;
-import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.GarbageCollector;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.StorageMessages.FileCopy;
+import dev.zaffre.storage.replica.StorageMessages.Garbage;
 import dev.zaffre.storage.replica.StorageMessages.Instructions;
 import dev.zaffre.storage.replica.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
@@ -12,13 +13,11 @@ import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -30,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a worker's disk in line with its coordinators, in rounds: report, then pull a newer catalog, copy the missing
+ * Brings a worker's disk in line with its coordinators, in rounds: report, then copy the missing
  * files and delete the unneeded ones. A round depends on no earlier one, so a failed round is simply repeated.
  */
 public final class Reconciler {
@@ -44,9 +43,15 @@ public final class Reconciler {
     private static final int COPY_RETRY_COUNT = 4;
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(500);
 
+    private interface Step {
+        void run() throws IOException;
+    }
+
     private final Transport transport;
-    private final String rack;
-    private final CatalogStore catalog;
+
+    private final CatalogNode catalog;
+    private final BlobStore blobs;
+    private final GarbageCollector<Long> collector;
     private final FileStore files;
     private final Reporter reporter = new Reporter(this::createReport);
     private final Semaphore roundRequests = new Semaphore(0);
@@ -56,24 +61,25 @@ public final class Reconciler {
     private final Duration recoveryTimeout;
     private final long repairRate;
 
-    /** Instructions from before a table change must not delete the files that the change stores. */
-    @GuardedBy("this")
-    private long changeCount;
-
     /**
      * {@code recoveryTimeout} is how long the catch-up waits for a source of a missing file. After the catch-up the worker
      * serves queries, so it copies missing files at no more than {@code repairRate} bytes a second.
      */
     public Reconciler(
-            Transport transport, String rack, StorageDirectory directory, Duration recoveryTimeout, long repairRate)
+            Transport transport,
+            CatalogNode catalog,
+            BlobStore blobs,
+            StorageDirectory directory,
+            Duration recoveryTimeout,
+            long repairRate)
             throws IOException {
         this.transport = transport;
-        this.rack = rack;
+        this.catalog = catalog;
+        this.blobs = blobs;
         this.recoveryTimeout = recoveryTimeout;
         this.repairRate = repairRate;
-        directory.deleteTemporaryFiles();
-        catalog = new CatalogStore(directory, CatalogState::listBlobIds);
-        files = new FileStore(directory, () -> {
+        collector = GarbageCollector.ofDataFiles(directory);
+        files = new FileStore(directory, collector::protectFile, () -> {
             reporter.reportToAll();
             requestRound();
         });
@@ -107,11 +113,6 @@ public final class Reconciler {
         roundRequests.release();
     }
 
-    /** Tells the reconciler that a table change is about to store files. */
-    public synchronized void beginChange() {
-        changeCount++;
-    }
-
     /** Blocks until the files are stored durably, and the coordinators that respond know it. */
     public void copyFiles(List<FileCopy> copies) throws IOException {
         Optional<IOException> failure = copies.stream()
@@ -129,40 +130,22 @@ public final class Reconciler {
         reporter.reportToAll();
     }
 
-    /** See {@link StorageMessages#PREPARE_CATALOG}. Blocks. */
-    public void prepareCatalog(Connection writer, StorageMessages.Preparation preparation) throws IOException {
-        catalog.prepareCatalog(writer, preparation);
-    }
-
-    /** Blocks until the catalog of {@code coordinator} is stored durably, and the connected coordinators use it. */
-    public void pullCatalog(Connection coordinator) throws IOException {
-        catalog.pull(coordinator, Long.MAX_VALUE);
-        reporter.reportCatalog();
-        requestRound();
-    }
-
-    /**
-     * Counts the queries that may use this worker, which the catalog of {@code writer} has drained. A coordinator that does
-     * not respond, or has not adopted that catalog, counts as one. Blocks.
-     */
-    public int countQueries(Connection writer) throws IOException {
-        catalog.pull(writer, Long.MAX_VALUE);
-        long generation = catalog.getState().generation();
+    /** Counts the queries that may use this drained worker. A coordinator that does not respond counts as one. Blocks. */
+    public int countQueries() {
         int queryCount = 0;
         for (Instructions response : reporter.reportToAll().values()) {
-            queryCount += response == null || response.generation() < generation ? 1 : response.queryCount();
+            queryCount += response == null ? 1 : response.queryCount();
         }
         return queryCount;
     }
 
     private Report createReport() {
-        CatalogState state = catalog.getState();
+
         return new Report(
                 transport.getAddress(),
-                rack,
-                state.clusterId(),
-                state.generation(),
-                catalog.getReservedGeneration(),
+                catalog.getSelf().rack(),
+                catalog.findClusterId(),
+                blobs.listBlobIds(),
                 files.listHeldFileIds(),
                 files.listDamagedFileIds());
     }
@@ -173,11 +156,7 @@ public final class Reconciler {
                 Duration interval = caughtUp.isDone() ? roundInterval : CATCH_UP_ROUND_INTERVAL;
                 var _ = roundRequests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
                 roundRequests.drainPermits();
-                try {
-                    runRound();
-                } catch (IOException | RuntimeException e) {
-                    LOGGER.warn("Cannot reconcile the table files: {}", e.toString());
-                }
+                runStep(this::runRound);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -185,26 +164,21 @@ public final class Reconciler {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // completeOnTimeout returns its receiver.
-    private void runRound() throws IOException {
+    private void runRound() {
         boolean wasVerified = verified.isDone();
-        long changeCountBefore = getChangeCount();
-        long generation = catalog.getState().generation();
+        collector.beginRound();
+        blobs.beginCollection();
         Map<Connection, @Nullable Instructions> responses = reporter.reportToAll();
-        List<Instructions> applicable = new ArrayList<>();
-        for (Connection coordinator : responses.keySet()) {
-            Instructions instructions = responses.get(coordinator);
-            if (instructions != null && instructions.generation() > generation) {
-                catalog.pull(coordinator, instructions.generation());
-                requestRound();
-                return;
-            }
-            if (instructions != null && instructions.generation() == generation) {
-                applicable.add(instructions);
-            }
+        List<Instructions> applicable =
+                responses.values().stream().filter(Objects::nonNull).toList();
+        if (reporter.includesEveryCoordinator(responses.keySet())) {
+            runStep(() -> deleteGarbage(applicable, responses.size()));
         }
-        if (applicable.size() == responses.size() && reporter.includesEveryCoordinator(responses.keySet())) {
-            deleteUnneededFiles(applicable, changeCountBefore);
-        }
+        responses.forEach((coordinator, instructions) -> {
+            if (instructions != null) {
+                runStep(() -> blobs.pullBlobs(instructions.missingBlobIds(), coordinator));
+            }
+        });
         boolean isComplete = copyMissingFiles(applicable);
         if (wasVerified && !caughtUp.isDone() && applicable.stream().anyMatch(Instructions::isReady)) {
             if (isComplete || sourceWaitExpired.isDone()) {
@@ -212,6 +186,15 @@ public final class Reconciler {
             } else {
                 sourceWaitExpired.completeOnTimeout(true, recoveryTimeout.toNanos(), TimeUnit.NANOSECONDS);
             }
+        }
+    }
+
+    /** A step that fails, as on a full disk, does not prevent the others. */
+    private static void runStep(Step step) {
+        try {
+            step.run();
+        } catch (IOException | RuntimeException e) {
+            LOGGER.warn("Cannot reconcile the table files: {}", e.toString());
         }
     }
 
@@ -267,20 +250,25 @@ public final class Reconciler {
                 new IOException("no source of " + StorageDirectory.getDataName(copy.fileId()) + " worked " + failures));
     }
 
-    private synchronized long getChangeCount() {
-        return changeCount;
-    }
-
-    private synchronized void deleteUnneededFiles(List<Instructions> instructions, long changeCountBefore)
-            throws IOException {
-        if (changeCount != changeCountBefore || instructions.stream().noneMatch(Instructions::isWriter)) {
+    /** Deletes nothing unless each of {@code coordinatorCount} coordinators has a lease in the same history. */
+    private void deleteGarbage(List<Instructions> instructions, int coordinatorCount) throws IOException {
+        List<Garbage> views = instructions.stream()
+                .map(Instructions::garbage)
+                .filter(Objects::nonNull)
+                .toList();
+        if (views.size() < coordinatorCount
+                || views.stream()
+                                .map(view -> view.horizon().historyId())
+                                .distinct()
+                                .count()
+                        != 1) {
             return;
         }
-        Set<Long> fileIds = new HashSet<>(instructions.getFirst().unneededFileIds());
-        instructions.forEach(instruction -> fileIds.retainAll(instruction.unneededFileIds()));
-        for (long fileId : fileIds) {
+        Garbage garbage = views.stream().reduce(Garbage::intersect).orElseThrow();
+        collector.deleteGarbage(garbage.horizon(), garbage.unreferencedFileIds(), garbage.surplusFileIds(), fileId -> {
             files.deleteFile(fileId);
             requestRound();
-        }
+        });
+        blobs.deleteGarbage(garbage.horizon(), garbage.unreferencedBlobIds());
     }
 }

@@ -10,18 +10,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a worker's state to its coordinators. Each report is complete, so the last one to arrive is the truth. */
 final class Reporter {
-    /** A first report may have to wait while the coordinator copies the manifests. */
+    /** A starting coordinator gets the first reports of all workers at once. */
     private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
-    /** Above the default lease timeout, which ends a call to a silent coordinator earlier. */
-    private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(20);
+
     /** The queries of a coordinator without workers have all failed by then. */
     private static final Duration MAX_ABSENCE = Duration.ofMinutes(1);
 
@@ -50,13 +48,12 @@ final class Reporter {
 
     /** Blocks for the responses; that of a coordinator that did not respond in time is absent. */
     Map<Connection, @Nullable Instructions> reportToAll() {
-        return collectResponses(_ -> REPORT_TIMEOUT);
-    }
-
-    /** Blocks until each coordinator that may send work has adopted the worker's catalog, or has disconnected. */
-    void reportCatalog() {
-        collectResponses(
-                coordinator -> recentCoordinators.containsValue(coordinator) ? ADOPTION_TIMEOUT : REPORT_TIMEOUT);
+        Map<Connection, CompletableFuture<Instructions>> calls = new HashMap<>();
+        coordinators.forEach(coordinator -> calls.put(coordinator, sendReport(coordinator, REPORT_TIMEOUT)));
+        Map<Connection, @Nullable Instructions> responses = new HashMap<>();
+        calls.forEach((coordinator, call) -> responses.put(
+                coordinator, call.handle((_, failure) -> failure == null).join() ? call.join() : null));
+        return responses;
     }
 
     private void addRecentCoordinator(Connection coordinator) {
@@ -65,16 +62,6 @@ final class Reporter {
         coordinator.addCloseListener(
                 () -> CompletableFuture.delayedExecutor(MAX_ABSENCE.toNanos(), TimeUnit.NANOSECONDS)
                         .execute(() -> recentCoordinators.remove(nodeId, coordinator)));
-    }
-
-    private Map<Connection, @Nullable Instructions> collectResponses(Function<Connection, Duration> chooseTimeout) {
-        Map<Connection, CompletableFuture<Instructions>> calls = new HashMap<>();
-        coordinators.forEach(
-                coordinator -> calls.put(coordinator, sendReport(coordinator, chooseTimeout.apply(coordinator))));
-        Map<Connection, @Nullable Instructions> responses = new HashMap<>();
-        calls.forEach((coordinator, call) -> responses.put(
-                coordinator, call.handle((_, failure) -> failure == null).join() ? call.join() : null));
-        return responses;
     }
 
     /** The lock makes reports leave in the order in which they were taken. */

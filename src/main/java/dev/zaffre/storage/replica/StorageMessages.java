@@ -1,13 +1,17 @@
 package dev.zaffre.storage.replica;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.storage.manifest.Format3Catalog;
+import dev.zaffre.storage.manifest.GarbageCollector;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.RequestType;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between the storage of coordinators and of workers. */
 public final class StorageMessages {
@@ -24,13 +28,10 @@ public final class StorageMessages {
     public static final RequestType<SampleRequest, Sample> SAMPLE_SPLITS =
             new RequestType<>("storage.sample_splits", SampleRequest.class, Sample.class);
 
-    /** To a worker: store the generation and your manifest stripes of the sender's next catalog durably. */
-    public static final RequestType<Preparation, Empty> PREPARE_CATALOG =
-            new RequestType<>("storage.prepare_catalog", Preparation.class, Empty.class);
-    /** To a worker: store the sender's catalog durably, and report it to every coordinator. */
-    public static final RequestType<Empty, Empty> PULL_CATALOG =
-            new RequestType<>("storage.pull_catalog", Empty.class, Empty.class);
-    /** To a drained worker: store the sender's catalog, and count the queries of every coordinator that may use you. */
+    /** To any node, before a cluster is founded. */
+    public static final RequestType<Empty, NodeDescription> DESCRIBE_NODE =
+            new RequestType<>("storage.describe_node", Empty.class, NodeDescription.class);
+    /** To a drained worker: count the queries of every coordinator that may use you. */
     public static final RequestType<Empty, QueryCount> COUNT_QUERIES =
             new RequestType<>("storage.count_queries", Empty.class, QueryCount.class);
     /** To a drained worker: no query may use you, so exit. */
@@ -41,32 +42,52 @@ public final class StorageMessages {
     /**
      * The state of a worker.
      *
-     * @param reservedGeneration the highest generation of a {@link Preparation} that it has stored
+     * @param clusterId absent until the worker has joined a cluster that has had a change
      * @param damagedFileIds files that occupy its disk but that it does not serve
      */
     public record Report(
             NodeAddress address,
             String rack,
-            long clusterId,
-            long generation,
-            long reservedGeneration,
+            @Nullable Long clusterId,
+            Set<String> blobIds,
             Set<Long> heldFileIds,
             Set<Long> damagedFileIds) {}
 
     /**
-     * One coordinator's view, which applies only to a worker with the same {@code generation}.
+     * One coordinator's view.
      *
-     * @param isReady whether the coordinator has finished recovering its catalog
-     * @param queryCount the unfinished queries that see a catalog in which the worker is not drained
-     * @param unneededFileIds a worker deletes a file when the writer and every other connected coordinator list it
+     * @param isReady whether the coordinator has loaded a committed catalog
+     * @param queryCount the unfinished queries that may use the worker; at least 1 unless the worker is drained
+     * @param garbage absent if the coordinator has no lease
      */
     public record Instructions(
-            long generation,
             boolean isReady,
-            boolean isWriter,
             int queryCount,
             List<FileCopy> missingFiles,
-            Set<Long> unneededFileIds) {}
+            Set<String> missingBlobIds,
+            @Nullable Garbage garbage) {}
+
+    /** The files of a worker that a coordinator does not need; see {@link GarbageCollector#deleteGarbage}. */
+    public record Garbage(
+            GarbageCollector.Horizon horizon,
+            Set<Long> unreferencedFileIds,
+            Set<Long> surplusFileIds,
+            Set<String> unreferencedBlobIds) {
+        /** Returns the files that neither coordinator needs. */
+        Garbage intersect(Garbage other) {
+            return new Garbage(
+                    horizon.intersect(other.horizon),
+                    Sets.intersection(unreferencedFileIds, other.unreferencedFileIds),
+                    Sets.intersection(surplusFileIds, other.surplusFileIds),
+                    Sets.intersection(unreferencedBlobIds, other.unreferencedBlobIds));
+        }
+    }
+
+    /** The response to {@link #DESCRIBE_NODE}. A node has a {@code format3Catalog} until it is migrated. */
+    public record NodeDescription(
+            String nodeId,
+            @Nullable Long clusterId,
+            @Nullable Format3Catalog format3Catalog) {}
 
     /** The response to {@link #COUNT_QUERIES}. */
     public record QueryCount(int queryCount) {}
@@ -82,7 +103,4 @@ public final class StorageMessages {
 
     /** The response to {@link #SAMPLE_SPLITS}. */
     public record Sample(List<Manifest.SampledSplit> splits) {}
-
-    /** The request of {@link #PREPARE_CATALOG}. */
-    public record Preparation(long previousGeneration, long generation, List<String> stripeIds) {}
 }

@@ -36,7 +36,7 @@ class StoredFormatTest {
     @ValueSource(strings = {"stored-format-3"})
     void everyFormatOpensWhole(String fixtureName) throws IOException {
         StorageDirectory directory = new StorageDirectory(Path.of("src/test/resources", fixtureName));
-        CatalogState catalog = directory.readCatalog();
+        CatalogState catalog = new CatalogFile(directory).readFormat3Catalog().toState();
         Manifest manifest = ManifestCodec.decode(catalog.blobIdsByTable().get("items"), directory::readBlob);
         Manifest.Entry entry = manifest.entries().getFirst();
         FileIndex index = directory.readIndex(entry.fileId());
@@ -61,13 +61,13 @@ class StoredFormatTest {
         byte[] bytes = MetadataCodec.encode(new UnknownCatalog("value"));
 
         Files.write(catalogFile, bytes);
-        assertThatThrownBy(directory::readCatalog)
+        assertThatThrownBy(new CatalogFile(directory)::readGroup)
                 .isInstanceOf(ZaffreException.class)
                 .hasMessageContaining("another release");
 
         bytes[7]++;
         Files.write(catalogFile, bytes);
-        assertThat(directory.readCatalog().generation()).isZero();
+        assertThat(new CatalogFile(directory).readGroup()).isNull();
     }
 
     @ParameterizedTest
@@ -79,10 +79,7 @@ class StoredFormatTest {
 
         fuzzRecord(Files.readAllBytes(directory.resolve(StorageDirectory.CATALOG_NAME)), Format3Catalog.class);
         fuzzRecord(Files.readAllBytes(directory.resolve(StorageDirectory.getIndexName(fileId))), FileIndex.class);
-        fuzzRecord(
-                directory.readBlob(
-                        directory.readCatalog().listBlobIds().iterator().next()),
-                Format3Manifest.class);
+        fuzzRecord(directory.readBlob(directory.listBlobIds().iterator().next()), Format3Manifest.class);
     }
 
     private static void fuzzRecord(byte[] file, Class<? extends Record> recordClass) throws Exception {

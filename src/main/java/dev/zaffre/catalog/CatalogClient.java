@@ -1,0 +1,231 @@
+package dev.zaffre.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.catalog.Envelope.ApplyRequest;
+import dev.zaffre.catalog.Envelope.ApplyResponse;
+import dev.zaffre.catalog.Envelope.ClientMessage;
+import dev.zaffre.catalog.Envelope.LogResponse;
+import dev.zaffre.catalog.Envelope.RecoveryResponse;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's access to the catalog. While it {@linkplain #hasLease has a lease}, its {@link VersionListener} has
+ * applied every version that was confirmed, by any coordinator. The public methods are thread-safe.
+ */
+public final class CatalogClient {
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(12);
+    private static final Duration QUORUM_PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Receives committed versions, repeatedly and in any order. */
+    public interface VersionListener {
+        /** Must not block. The future completes once new statements use {@code version} or a later one of its history. */
+        CompletableFuture<?> applyVersion(long historyId, CatalogVersion version);
+    }
+
+    /** The outcome of {@link #commitValue}. {@code confirmation} completes once every lease holder uses that version. */
+    public record Commit(boolean hasChangedValue, CompletableFuture<CatalogVersion> confirmation) {}
+
+    private final CatalogNode node;
+    private final Environment environment;
+    private final VersionListener listener;
+    private final LogClient log;
+    private final LeaseManager leases;
+    private final Confirmations confirmations;
+    private final VoterManager voters;
+    private @Nullable ForcedRecovery recovery;
+
+    /**
+     * Creates a client, which is idle until {@link #start}.
+     *
+     * @param isDrained tells by its id whether a node must not be a voter
+     * @param isSoleCoordinator whether the node was started without the address of another coordinator
+     */
+    public CatalogClient(
+            CatalogNode node, VersionListener listener, Predicate<String> isDrained, boolean isSoleCoordinator) {
+        this.node = node;
+        this.listener = listener;
+        environment = node.getEnvironment();
+        log = new LogClient(node);
+        leases = new LeaseManager(node, log, this::applyVersion, isSoleCoordinator);
+        confirmations = new Confirmations(node);
+        voters = new VoterManager(node, log, isDrained);
+    }
+
+    public void start() {
+        environment.execute(() -> {
+            node.setClient(this);
+            leases.renewRepeatedly();
+            manageVoters();
+        });
+    }
+
+    public boolean hasLease() {
+        return leases.hasLease();
+    }
+
+    /** Explains why there may be no quorum, and what an operator can do. */
+    public String describeVoters() {
+        List<String> voterIds = node.listVoterIds();
+        List<String> missingIds =
+                voterIds.stream().filter(id -> !node.isResponsive(id)).toList();
+        return missingIds.isEmpty()
+                ? "the voters " + voterIds
+                        + " have not formed a quorum yet. If all have lost their disks, run 'zaffre cluster recover'"
+                : "of the voters %s, %s do not respond. Start them, or run 'zaffre cluster recover' if they have stopped permanently"
+                        .formatted(voterIds, missingIds);
+    }
+
+    /** Returns whether this is the first of the responsive lease holders. In a partition, there may briefly be two. */
+    public boolean isMaintenanceCoordinator() {
+        return hasLease()
+                && listLeaseHolderIds().stream()
+                        .filter(node::isResponsive)
+                        .findFirst()
+                        .equals(Optional.of(node.getSelf().id()));
+    }
+
+    /** Returns the sorted ids of the coordinators that may have a lease. */
+    public Set<String> listLeaseHolderIds() {
+        return node.getCommittedState().leases().keySet();
+    }
+
+    /** Returns whether this process of a coordinator may have a lease. */
+    public boolean isLeaseHolder(String nodeId, long incarnation) {
+        Lease lease = node.getCommittedState().leases().get(nodeId);
+        return lease != null && lease.incarnation() == incarnation;
+    }
+
+    /** Returns the responsive nodes of this node's group or, if it has none, those that have none either. */
+    public List<Member> listVoterCandidates() {
+        return voters.listCandidates();
+    }
+
+    /** Creates the first group of a cluster, unless the node has joined one that has commits. */
+    public CompletableFuture<?> foundCluster(long clusterId, List<Member> firstVoters, CatalogVersion version) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    VoterGroup group = node.findGroup();
+                    if (group == null || (group.id().isProvisional() && version.generation() > 0)) {
+                        node.announceGroup(VoterGroup.createFirst(
+                                clusterId, environment.getRandom().nextLong(), firstVoters, version));
+                    }
+                },
+                environment);
+    }
+
+    /**
+     * Atomically replaces the latest value by the result of {@code update}, unless that is empty. {@code update} runs again
+     * after each conflict, and must not block or throw. A coordinator makes one such call at a time. If the future fails
+     * with BUSY, the commit may still take effect.
+     */
+    public CompletableFuture<Commit> commitValue(Function<CatalogVersion, Optional<String>> update) {
+        return runOnNodeThread(() -> {
+            String ownId = node.getSelf().id();
+            Long commitId = environment.getRandom().nextLong();
+            Predicate<LogState> isCommitted =
+                    state -> commitId.equals(state.lastCommitIds().get(ownId));
+            return log.updateState(
+                            COMMIT_TIMEOUT,
+                            state -> isCommitted.test(state)
+                                    ? state
+                                    : update.apply(state.version())
+                                            .map(value -> endProvisionalGroup(state.withValue(value, ownId, commitId)))
+                                            .orElse(state))
+                    .exceptionally(_ -> {
+                        throw new ZaffreException(ErrorCode.BUSY, "The catalog has no quorum: " + describeVoters());
+                    })
+                    .thenApply(state -> new Commit(
+                            isCommitted.test(state),
+                            confirmations
+                                    .confirmState(state)
+                                    .thenCombine(applyVersion(state.version()), (version, _) -> version)));
+        });
+    }
+
+    /**
+     * Continues without the unresponsive nodes, which must have stopped. With a quorum, it only removes their unlimited
+     * leases. Without one, it replaces the voters, and the result is true: commits that only they had are lost.
+     */
+    public CompletableFuture<Boolean> recoverCluster() {
+        return runOnNodeThread(() -> log.updateState(QUORUM_PROBE_TIMEOUT, this::removeAbandonedLeases)
+                .thenApply(_ -> false)
+                .exceptionallyCompose(_ -> forceRecovery().thenApply(_ -> true)));
+    }
+
+    void receiveMessage(String senderId, ClientMessage message) {
+        switch (message) {
+            case LogResponse response -> log.receiveResponse(response);
+            case ApplyRequest(CatalogVersion version) -> {
+                var _ = applyVersion(version)
+                        .thenRunAsync(
+                                () -> node.sendMessage(senderId, new ApplyResponse(version.generation())), environment);
+            }
+            case ApplyResponse(long generation) -> confirmations.recordAppliedGeneration(senderId, generation);
+            case RecoveryResponse response -> {
+                if (recovery != null) {
+                    recovery.addResponse(senderId, response);
+                }
+            }
+        }
+    }
+
+    void handleNewGroup(boolean isNewHistory) {
+        if (isNewHistory) {
+            leases.invalidateLease();
+        }
+        log.restartUpdates();
+    }
+
+    private CompletableFuture<?> applyVersion(CatalogVersion version) {
+        return listener.applyVersion(requireNonNull(node.findGroup()).id().historyId(), version);
+    }
+
+    /** The first commit starts a new group, whose id tells every node that the cluster is no longer provisional. */
+    private LogState endProvisionalGroup(LogState state) {
+        VoterGroup group = node.findGroup();
+        return group != null && group.id().isProvisional() ? state.withNextVoters(group.voters()) : state;
+    }
+
+    private LogState removeAbandonedLeases(LogState state) {
+        return state.leases().entrySet().stream()
+                .filter(entry -> entry.getValue().kind() == Lease.Kind.UNLIMITED
+                        && node.getPeers().hasTimedOut(entry.getKey()))
+                .findFirst()
+                .map(entry -> state.withoutLease(entry.getKey()))
+                .orElse(state);
+    }
+
+    private CompletableFuture<VoterGroup> forceRecovery() {
+        VoterGroup group = node.findGroup();
+        if (group == null) {
+            throw new ZaffreException(ErrorCode.INVALID_REQUEST, "No connected node has a catalog to recover");
+        }
+        if (recovery == null || recovery.getResult().isDone()) {
+            recovery = new ForcedRecovery(node, group, voters);
+        }
+        return recovery.getResult();
+    }
+
+    private void manageVoters() {
+        environment.schedule(CatalogNode.TICK, this::manageVoters);
+        VoterGroup group = node.findGroup();
+        if (group != null && isMaintenanceCoordinator()) {
+            voters.updateVoters(group);
+        }
+    }
+
+    private <T> CompletableFuture<T> runOnNodeThread(Supplier<CompletableFuture<T>> action) {
+        return CompletableFuture.completedFuture(action).thenComposeAsync(Supplier::get, environment);
+    }
+}

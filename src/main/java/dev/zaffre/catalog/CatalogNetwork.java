@@ -1,0 +1,125 @@
+package dev.zaffre.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.MessageType;
+import dev.zaffre.transport.Transport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers envelopes by node id over the node's transport. Thread-safe. */
+final class CatalogNetwork {
+    private static final MessageType<Packet> PACKET = new MessageType<>("catalog.packet", Packet.class);
+
+    /** After a partition, a new connection works at once, while TCP retransmits on the old one ever more rarely. */
+    private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 30;
+
+    /** For this long after a node's message, a process with the same id and another address is ignored. */
+    private static final long ID_RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /**
+     * {@code recipientId} guards against an address that another node has taken over. {@code addresses} are those of the
+     * sender and of the participants that it knows, because the log stores none.
+     */
+    record Packet(@Nullable String recipientId, Map<String, NodeAddress> addresses, Envelope envelope) {}
+
+    /** The connection of a node's last message. */
+    private record Route(Connection connection, NodeAddress address, long receiptNanos) {}
+
+    private final Transport transport;
+    private final String ownId;
+    private final List<NodeAddress> coordinatorAddresses;
+    private final Set<Connection> coordinatorConnections = ConcurrentHashMap.newKeySet();
+    private final Map<String, Route> routesByNodeId = new ConcurrentHashMap<>();
+    private final Map<String, NodeAddress> addressesByNodeId = new ConcurrentHashMap<>();
+    private final Map<String, Integer> unansweredHeartbeatCounts = new ConcurrentHashMap<>();
+
+    CatalogNetwork(Transport transport, List<NodeAddress> coordinatorAddresses) {
+        this.transport = transport;
+        this.coordinatorAddresses = coordinatorAddresses;
+        ownId = transport.getSelf().nodeId();
+    }
+
+    void registerReceiver(Consumer<Envelope> receiver) {
+        transport.registerHandler(PACKET, (connection, packet, _) -> {
+            if (acceptPacket(connection, packet)) {
+                receiver.accept(packet.envelope());
+            }
+        });
+    }
+
+    void addCoordinator(Connection connection) {
+        coordinatorConnections.add(connection);
+        connection.addCloseListener(() -> coordinatorConnections.remove(connection));
+    }
+
+    @Nullable
+    Connection findConnection(String nodeId) {
+        Route route = routesByNodeId.get(nodeId);
+        if (route != null && route.connection().isOpen()) {
+            return route.connection();
+        }
+        NodeAddress address = nodeId.equals(ownId) ? transport.getAddress() : addressesByNodeId.get(nodeId);
+        return address == null ? null : transport.connect(address);
+    }
+
+    void sendMessage(String nodeId, Envelope envelope, Set<String> participantIds) {
+        Connection connection = findConnection(nodeId);
+        if (connection == null) {
+            return;
+        }
+        if (envelope.body() instanceof Envelope.Heartbeat
+                && unansweredHeartbeatCounts.merge(nodeId, 1, Integer::sum) > MAX_UNANSWERED_HEARTBEAT_COUNT) {
+            unansweredHeartbeatCounts.remove(nodeId);
+            connection.close("no response to " + MAX_UNANSWERED_HEARTBEAT_COUNT + " catalog heartbeats");
+        } else {
+            connection.send(PACKET, createPacket(nodeId, envelope, participantIds));
+        }
+    }
+
+    void sendToCoordinators(Envelope envelope, Set<String> participantIds) {
+        Packet packet = createPacket(null, envelope, participantIds);
+        Stream.concat(
+                        coordinatorConnections.stream(),
+                        coordinatorAddresses.stream().map(transport::connect))
+                .forEach(connection -> connection.send(PACKET, packet));
+    }
+
+    private Packet createPacket(@Nullable String recipientId, Envelope envelope, Set<String> participantIds) {
+        Map<String, NodeAddress> addresses = new HashMap<>();
+        participantIds.forEach(id -> addresses.computeIfAbsent(id, addressesByNodeId::get));
+        addresses.put(ownId, transport.getAddress());
+        return new Packet(recipientId, addresses, envelope);
+    }
+
+    private synchronized boolean acceptPacket(Connection connection, Packet packet) {
+        Member sender = packet.envelope().sender();
+        NodeAddress address = requireNonNull(packet.addresses().get(sender.id()));
+        Route route = routesByNodeId.get(sender.id());
+        boolean isDuplicateId = sender.id().equals(ownId)
+                || (route != null
+                        && route.connection().isOpen()
+                        && !route.address().equals(address)
+                        && System.nanoTime() - route.receiptNanos() < ID_RESERVATION_NANOS);
+        if (isDuplicateId
+                || !Objects.requireNonNullElse(packet.recipientId(), ownId).equals(ownId)) {
+            return false;
+        }
+        routesByNodeId.put(sender.id(), new Route(connection, address, System.nanoTime()));
+        unansweredHeartbeatCounts.remove(sender.id());
+        // Every node contacts the coordinators, so they know when an address changes.
+        packet.addresses().forEach(sender.isCoordinator() ? addressesByNodeId::put : addressesByNodeId::putIfAbsent);
+        addressesByNodeId.put(sender.id(), address);
+        return true;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.zaffre.catalog;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.Executor;
+
+/** The clock, thread, network and disk of one {@link CatalogNode}. Tasks run one at a time. */
+interface Environment extends Executor {
+    /** Returns the time of a monotonic clock. Thread-safe. */
+    long getNanos();
+
+    Random getRandom();
+
+    void schedule(Duration delay, Runnable task);
+
+    /** The message may be lost, delayed or reordered. */
+    void sendMessage(String nodeId, Envelope envelope);
+
+    /** Sends to the coordinators that this node was started with, whose ids it may not know. */
+    void sendToCoordinators(Envelope envelope);
+
+    /** Replaces the stored group atomically and durably. */
+    void writeGroup(StoredGroup stored) throws IOException;
+}

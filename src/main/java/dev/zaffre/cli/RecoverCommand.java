@@ -1,0 +1,35 @@
+package dev.zaffre.cli;
+
+import dev.zaffre.storage.CatalogAdministration;
+import dev.zaffre.transport.Empty;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "recover",
+        description = {
+            "Continue without the catalog's voters that do not respond.",
+            "They must have stopped: changes that only they have stored are lost."
+        })
+final class RecoverCommand implements Callable<Integer> {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    @Mixin
+    WriterOption coordinator;
+
+    @Override
+    public Integer call() throws IOException {
+        CatalogAdministration.Recovery recovery =
+                coordinator.call(CatalogAdministration.RECOVER_CLUSTER, Empty.INSTANCE, TIMEOUT);
+        System.out.println(
+                recovery.isForced()
+                        ? "Recovered the newest catalog of the running nodes. Check its tables with 'zaffre table list'."
+                        : "The catalog has a quorum, and no change was lost.");
+        System.out.println("Voters: " + String.join(", ", recovery.voterIds()));
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,212 @@
+package dev.zaffre.storage;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import dev.zaffre.catalog.CatalogClient;
+import dev.zaffre.catalog.CatalogService;
+import dev.zaffre.catalog.CatalogVersion;
+import dev.zaffre.catalog.Member;
+import dev.zaffre.catalog.VoterGroup;
+import dev.zaffre.catalog.VoterSelector;
+import dev.zaffre.common.Futures;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.CatalogRoot;
+import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.Format3Catalog;
+import dev.zaffre.storage.replica.BlobStore;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.StorageMessages;
+import dev.zaffre.storage.replica.StorageMessages.NodeDescription;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/**
+ * On the first coordinator, creates the first group of voters: an empty one if no node that it waits for has a cluster id,
+ * or one with the newest catalog of format 3. The nodes keep that catalog until they have the group, so an interrupted
+ * migration starts again or continues. Thread-safe.
+ */
+final class ClusterFounder {
+    /** After this time, missing workers, and coordinators whose ports are closed, no longer delay the founding. */
+    private static final Duration GRACE_PERIOD = Duration.ofSeconds(15);
+
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    private final NodeOptions options;
+    private final int minimumWorkerCount;
+    private final Transport transport;
+    private final CatalogService catalog;
+    private final CatalogClient client;
+    private final BlobStore blobs;
+    private final Holdings holdings;
+    private final long startNanos = System.nanoTime();
+    private volatile String blocker =
+            "it has not joined a cluster. The first coordinator founds a new one once the other coordinators and a worker have connected";
+
+    ClusterFounder(
+            NodeOptions options,
+            int minimumWorkerCount,
+            Transport transport,
+            CatalogService catalog,
+            CatalogClient client,
+            BlobStore blobs,
+            Holdings holdings) {
+        this.options = options;
+        this.minimumWorkerCount = minimumWorkerCount;
+        this.transport = transport;
+        this.catalog = catalog;
+        this.client = client;
+        this.blobs = blobs;
+        this.holdings = holdings;
+    }
+
+    /** Returns whether the coordinator has no group, or a provisional one although a worker has a cluster's tables. */
+    boolean isClusterUnknown() {
+        VoterGroup group = catalog.getNode().findGroup();
+        return group == null
+                || (group.id().isProvisional() && !listWorkersWithClusterId().isEmpty());
+    }
+
+    /** Explains {@link #isClusterUnknown}. */
+    String describeBlocker() {
+        return blocker;
+    }
+
+    /** Blocks. With {@code isForced}, any coordinator founds the cluster, and waits for no node. */
+    synchronized void tryFoundCluster(boolean isForced) {
+        if (!isClusterUnknown()) {
+            return;
+        }
+        List<CompletableFuture<NodeDescription>> peerCalls =
+                describeNodes(options.coordinators().stream().map(transport::connect));
+        if (!isForced && !isFirstCoordinator(peerCalls)) {
+            return;
+        }
+        List<String> workerIds = WorkerCalls.getIds(holdings.listWorkers());
+        List<NodeDescription> nodes = Stream.of(peerCalls, describeNodes(listCatalogHolders().stream()))
+                .flatMap(List::stream)
+                .filter(call -> !call.isCompletedExceptionally())
+                .map(CompletableFuture::resultNow)
+                .toList();
+        if (nodes.stream().anyMatch(node -> node.clusterId() != null && node.format3Catalog() == null)) {
+            return;
+        }
+        Optional<Format3Catalog> newest = nodes.stream()
+                .map(NodeDescription::format3Catalog)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(Format3Catalog::generation));
+        if (newest.isPresent()) {
+            if (isForced || hasEnoughCatalogs(newest.get(), nodes, workerIds)) {
+                migrateCatalog(newest.get());
+            }
+        } else if (listWorkersWithClusterId().isEmpty()
+                && (isForced || hasWaitedForNodes(peerCalls, workerIds.size()))) {
+            client.foundCluster(ThreadLocalRandom.current().nextLong(), selectVoters(), CatalogVersion.EMPTY)
+                    .join();
+        }
+    }
+
+    private boolean isFirstCoordinator(List<CompletableFuture<NodeDescription>> peerCalls) {
+        String founderId = options.configuration().get(StorageSettings.WRITER);
+        if (!founderId.isEmpty()) {
+            return founderId.equals(options.nodeId());
+        }
+        return peerCalls.isEmpty()
+                || peerCalls
+                        .getFirst()
+                        .handle((first, failure) ->
+                                failure == null && first.nodeId().equals(options.nodeId()))
+                        .join();
+    }
+
+    /** A coordinator that times out may be running a cluster behind a partition. */
+    private boolean hasWaitedForNodes(List<CompletableFuture<NodeDescription>> peerCalls, int workerCount) {
+        List<Throwable> failures = peerCalls.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(CompletableFuture::exceptionNow)
+                .toList();
+        boolean isComplete = failures.isEmpty() && workerCount >= minimumWorkerCount;
+        return workerCount > 0
+                && hasElapsed(options.configuration().get(StorageSettings.RECOVERY_TIMEOUT))
+                && (isComplete || hasElapsed(GRACE_PERIOD))
+                && failures.stream().noneMatch(failure -> failure instanceof TransportException e && e.isTimeout());
+    }
+
+    /** Half of the workers stored each confirmed change of format 3, so a majority of them have the newest one. */
+    private boolean hasEnoughCatalogs(Format3Catalog newest, List<NodeDescription> nodes, List<String> connectedIds) {
+        Set<String> expectedIds = new TreeSet<>(newest.workerIds());
+        Set<String> missingIds = Sets.difference(expectedIds, Set.copyOf(connectedIds));
+        long catalogCount = nodes.stream()
+                .filter(node -> expectedIds.contains(node.nodeId()))
+                .count();
+        blocker =
+                "the migration of stored format 3 has the catalogs of %d of %d workers. Start %s, or run 'zaffre cluster recover' if the others are lost"
+                        .formatted(catalogCount, expectedIds.size(), Iterables.limit(missingIds, 10));
+        return catalogCount == expectedIds.size()
+                || (hasElapsed(GRACE_PERIOD) && 2 * catalogCount > expectedIds.size());
+    }
+
+    private void migrateCatalog(Format3Catalog legacy) {
+        CatalogState state = legacy.toState();
+        List<Member> voters = selectVoters();
+        try {
+            blobs.fetchBlobs(legacy.listStripeIds(), this::listCatalogHolders);
+            legacy.joinStripes(blobs::readBlob, blobs::writeBlob);
+            blobs.replicateBlobs(
+                    state.listBlobIds(),
+                    catalog.listConnections(Lists.transform(voters, Member::id)),
+                    voters.size() / 2 + 1);
+        } catch (IOException | ZaffreException e) {
+            blocker = "it cannot migrate stored format 3 yet: " + e.getMessage();
+            return;
+        }
+        client.foundCluster(
+                        legacy.clusterId(),
+                        voters,
+                        new CatalogVersion(1, CatalogRoot.of(state).encode()))
+                .join();
+    }
+
+    private List<Member> selectVoters() {
+        return VoterSelector.selectVoters(client.listVoterCandidates());
+    }
+
+    private List<Connection> listCatalogHolders() {
+        return Stream.concat(Stream.of(transport.connect(transport.getAddress())), listWorkersWithClusterId().stream())
+                .toList();
+    }
+
+    private List<Connection> listWorkersWithClusterId() {
+        return holdings.listWorkers().stream()
+                .filter(worker -> worker.report().clusterId() != null)
+                .map(Holdings.Worker::connection)
+                .toList();
+    }
+
+    private boolean hasElapsed(Duration duration) {
+        return System.nanoTime() - startNanos >= duration.toNanos();
+    }
+
+    /** Returns the completed call of each node. */
+    private static List<CompletableFuture<NodeDescription>> describeNodes(Stream<Connection> nodes) {
+        List<CompletableFuture<NodeDescription>> calls = nodes.map(
+                        node -> node.call(StorageMessages.DESCRIBE_NODE, Empty.INSTANCE, CALL_TIMEOUT))
+                .toList();
+        Futures.whenAllEnd(calls).handle((_, _) -> true).join();
+        return calls;
+    }
+}

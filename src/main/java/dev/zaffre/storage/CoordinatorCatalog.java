@@ -1,0 +1,168 @@
+package dev.zaffre.storage;
+
+import com.google.common.collect.Sets;
+import dev.zaffre.catalog.CatalogClient;
+import dev.zaffre.catalog.CatalogNode;
+import dev.zaffre.catalog.CatalogService;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Futures;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.CatalogFollower.LoadedVersion;
+import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
+import dev.zaffre.storage.replica.BlobStore;
+import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.Holdings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a coordinator's tables current, and runs its changes and the catalog's background work. Thread-safe. */
+final class CoordinatorCatalog implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorCatalog.class);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final NodeCatalog parts;
+    private final CatalogNode node;
+    private final CatalogFollower follower;
+    private final CatalogClient client;
+    private final CatalogPublisher publisher;
+    private final ClusterFounder founder;
+
+    CoordinatorCatalog(
+            NodeOptions options,
+            int minimumWorkerCount,
+            BlockingHandlers handlers,
+            NodeCatalog parts,
+            TablePins pins,
+            Holdings holdings) {
+        this.parts = parts;
+        CatalogService service = parts.service();
+        node = service.getNode();
+        follower = new CatalogFollower(service, parts.blobs(), pins, holdings, handlers.executor());
+        client = new CatalogClient(
+                node,
+                follower,
+                id -> pins.getCurrent().getState().drainedWorkerIds().contains(id),
+                options.coordinators().size() <= 1);
+        publisher = new CatalogPublisher(handlers, service, client, follower, parts.blobs(), pins, holdings);
+        founder = new ClusterFounder(
+                options, minimumWorkerCount, handlers.transport(), service, client, parts.blobs(), holdings);
+        handlers.register(CatalogAdministration.RECOVER_CLUSTER, (_, _) -> recoverCluster());
+        client.start();
+        handlers.executor().execute(this::runMaintenance);
+    }
+
+    CatalogNode getNode() {
+        return node;
+    }
+
+    /** Returns whether the current tables include every change that has been confirmed. */
+    boolean hasLease() {
+        return client.hasLease() && !founder.isClusterUnknown();
+    }
+
+    /** Throws BUSY unless {@link #hasLease}. */
+    void requireLease() {
+        if (!hasLease()) {
+            String cause = founder.isClusterUnknown()
+                    ? founder.describeBlocker()
+                    : follower.findLoadFailure().orElseGet(client::describeVoters);
+            throw new ZaffreException(ErrorCode.BUSY, node.getSelf().id() + " has no catalog lease: " + cause);
+        }
+    }
+
+    /** Like {@link #requireLease}, but first waits for as long as a cluster takes to start. */
+    void awaitLease() {
+        var _ = waitUntil(this::hasLease);
+        requireLease();
+    }
+
+    /** Returns whether the current tables are a committed version, though maybe not the latest. */
+    boolean hasTables() {
+        return follower.findLoadedVersion() != null && !founder.isClusterUnknown();
+    }
+
+    /** Returns null without a lease. Read it before the tables that it applies to. */
+    @Nullable
+    Horizon findHorizon() {
+        LoadedVersion version = hasLease() ? follower.findLoadedVersion() : null;
+        return version == null ? null : version.getHorizon();
+    }
+
+    /** See {@link CatalogClient#isMaintenanceCoordinator}. */
+    boolean isMaintenanceCoordinator() {
+        return client.isMaintenanceCoordinator();
+    }
+
+    void setVersionPreparer(VersionPreparer preparer) {
+        follower.setPreparer(preparer);
+    }
+
+    CatalogChange beginChange() {
+        awaitLease();
+        return publisher.beginChange();
+    }
+
+    /** Blocks until a drained worker is no longer a voter. */
+    void awaitVoterRemoval(String workerId) {
+        if (!waitUntil(() -> !node.listVoterIds().contains(workerId))) {
+            throw new ZaffreException(
+                    ErrorCode.BUSY, "The catalog cannot do without " + workerId + " yet: " + client.describeVoters());
+        }
+    }
+
+    @Override
+    public void close() {
+        parts.service().close();
+    }
+
+    private CatalogAdministration.Recovery recoverCluster() {
+        boolean wasClusterUnknown = founder.isClusterUnknown();
+        founder.tryFoundCluster(true);
+        boolean isForced = wasClusterUnknown || Futures.getResult(client.recoverCluster());
+        awaitLease();
+        return new CatalogAdministration.Recovery(isForced, node.listVoterIds());
+    }
+
+    private void runMaintenance() {
+        while (!Thread.currentThread().isInterrupted()) {
+            try {
+                founder.tryFoundCluster(false);
+                deleteGarbage();
+            } catch (IOException | RuntimeException e) {
+                LOGGER.debug("The maintenance of the catalog failed, and is repeated", e);
+            }
+            LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
+        }
+    }
+
+    private void deleteGarbage() throws IOException {
+        BlobStore blobs = parts.blobs();
+        blobs.beginCollection();
+        LoadedVersion version = hasLease() ? follower.findLoadedVersion() : null;
+        if (version != null) {
+            publisher.abortAbandonedChanges();
+            blobs.deleteGarbage(
+                    version.getHorizon(),
+                    Sets.difference(blobs.listBlobIds(), version.root().state().listBlobIds()));
+        }
+    }
+
+    private static boolean waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos > 0 || Thread.currentThread().isInterrupted()) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,30 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.catalog.CatalogService;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.storage.manifest.CatalogFile;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.replica.BlobStore;
+import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.StorageMessages;
+import java.io.IOException;
+
+/** The parts of the catalog that both coordinators and workers run. */
+record NodeCatalog(CatalogService service, BlobStore blobs) {
+    /** Registers handlers, so the transport is not started yet. No write to {@code directory} may be in progress. */
+    static NodeCatalog start(
+            NodeOptions options, BlockingHandlers handlers, StorageDirectory directory, boolean isCoordinator)
+            throws IOException {
+        directory.deleteTemporaryFiles();
+        BlobStore blobs = new BlobStore(directory, handlers);
+        CatalogFile file = new CatalogFile(directory);
+        CatalogService service = new CatalogService(options, handlers.transport(), file, isCoordinator);
+        handlers.register(
+                StorageMessages.DESCRIBE_NODE,
+                (_, _) -> new StorageMessages.NodeDescription(
+                        options.nodeId(),
+                        service.getNode().findClusterId(),
+                        service.getNode().findGroup() == null ? file.readFormat3Catalog() : null));
+        return new NodeCatalog(service, blobs);
+    }
+}

@@ -1,0 +1,143 @@
+package dev.zaffre.storage;
+
+import com.google.common.collect.Sets;
+import dev.zaffre.catalog.CatalogVersion;
+import dev.zaffre.catalog.Member;
+import dev.zaffre.catalog.StoredGroup;
+import dev.zaffre.catalog.VoterGroup;
+import dev.zaffre.catalog.VoterLog;
+import dev.zaffre.catalog.VoterSelector;
+import dev.zaffre.storage.manifest.CatalogFile;
+import dev.zaffre.storage.manifest.CatalogRoot;
+import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.Format3Catalog;
+import dev.zaffre.storage.manifest.GarbageCollector;
+import dev.zaffre.storage.manifest.ManifestCodec;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads and replaces the catalog on the disks of a stopped cluster on this machine. */
+final class OfflineCatalog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OfflineCatalog.class);
+
+    private final Map<Member, StorageDirectory> directoriesByNode = new LinkedHashMap<>();
+    private final List<StoredGroup> groups = new ArrayList<>();
+    private final List<Format3Catalog> format3Catalogs = new ArrayList<>();
+
+    /** The arguments map node ids to their directories. */
+    OfflineCatalog(Map<String, StorageDirectory> coordinators, Map<String, StorageDirectory> workers) {
+        coordinators.forEach((id, directory) -> directoriesByNode.put(new Member(id, 0, true, ""), directory));
+        workers.forEach((id, directory) -> directoriesByNode.put(new Member(id, 0, false, ""), directory));
+        SequencedMap<Long, StorageDirectory> directoriesByClusterId = new LinkedHashMap<>();
+        for (StorageDirectory directory : directoriesByNode.values()) {
+            Long clusterId = readCatalog(new CatalogFile(directory));
+            if (clusterId != null) {
+                directoriesByClusterId.putIfAbsent(clusterId, directory);
+                Map.Entry<Long, StorageDirectory> first = directoriesByClusterId.firstEntry();
+                CatalogFile.requireSameCluster(first.getValue(), first.getKey(), directory, clusterId);
+            }
+        }
+    }
+
+    /** Returns the newest tables on any of the disks. For format 3, it first stores each manifest as one blob. */
+    CatalogState readState(ManifestCodec.BlobReader blobs) throws IOException {
+        if (!groups.isEmpty()) {
+            return CatalogRoot.decode(
+                            Collections.max(groups, StoredGroup.RECENCY).computeLastVersion())
+                    .state();
+        }
+        if (format3Catalogs.isEmpty()) {
+            return CatalogState.EMPTY;
+        }
+        Format3Catalog newest = Collections.max(format3Catalogs, Comparator.comparingLong(Format3Catalog::generation));
+        newest.joinStripes(blobs, directoriesByNode.values().iterator().next()::writeBlob);
+        return newest.toState();
+    }
+
+    /** Replaces {@code previous}. It stores the manifests on every node that needs them before the catalog on any. */
+    void writeState(CatalogState previous, CatalogState state, ManifestCodec.BlobReader blobs) throws IOException {
+        VoterGroup group = createGroup(CatalogRoot.of(state).encode());
+        Set<Long> fileIds = Sets.union(listFileIds(previous, blobs), listFileIds(state, blobs));
+        for (Map.Entry<Member, StorageDirectory> node : directoriesByNode.entrySet()) {
+            if (node.getKey().isCoordinator() || group.voters().contains(node.getKey())) {
+                for (String blobId : state.listBlobIds()) {
+                    node.getValue().writeBlob(blobs.readBlob(blobId));
+                }
+            }
+        }
+        for (StorageDirectory directory : directoriesByNode.values()) {
+            new CatalogFile(directory).writeGroup(new StoredGroup(group, VoterLog.createEmpty(group)));
+            GarbageCollector.ofDataFiles(directory)
+                    .recordHistory(group.id().historyId(), Sets.difference(directory.listFileIds(), fileIds));
+        }
+    }
+
+    private static Set<Long> listFileIds(CatalogState state, ManifestCodec.BlobReader blobs) {
+        Set<Long> fileIds = new HashSet<>();
+        state.blobIdsByTable().forEach((tableName, blobIds) -> {
+            try {
+                ManifestCodec.decode(blobIds, blobs).entries().forEach(entry -> fileIds.add(entry.fileId()));
+            } catch (IOException e) {
+                LOGGER.warn(
+                        "The earlier files of table {} are unknown, and stay on disk: {}", tableName, e.getMessage());
+            }
+        });
+        return fileIds;
+    }
+
+    /** Returns the node's cluster id, if it has one. */
+    private @Nullable Long readCatalog(CatalogFile file) {
+        StoredGroup stored = file.readGroup();
+        if (stored != null && !stored.group().id().isProvisional()) {
+            groups.add(stored);
+            return stored.group().id().clusterId();
+        }
+        Format3Catalog legacy = file.readFormat3Catalog();
+        if (legacy == null) {
+            return null;
+        }
+        format3Catalogs.add(legacy);
+        return legacy.clusterId();
+    }
+
+    private VoterGroup createGroup(String value) {
+        List<Member> voters = VoterSelector.selectVoters(directoriesByNode.keySet());
+        long randomId = ThreadLocalRandom.current().nextLong();
+        if (groups.isEmpty()) {
+            long clusterId = format3Catalogs.isEmpty()
+                    ? randomId
+                    : format3Catalogs.getFirst().clusterId();
+            return VoterGroup.createFirst(clusterId, randomId, voters, new CatalogVersion(1, value));
+        }
+        StoredGroup newest = Collections.max(groups, StoredGroup.RECENCY);
+        VoterGroup previous = newest.group();
+        long historyId = previous.intersectsEveryQuorum(countLogs(previous))
+                ? previous.id().historyId()
+                : randomId;
+        return previous.createNextEra(
+                historyId,
+                voters,
+                new CatalogVersion(newest.computeLastVersion().generation(), value));
+    }
+
+    private long countLogs(VoterGroup group) {
+        return directoriesByNode.entrySet().stream()
+                .filter(node -> group.listVoterIds().contains(node.getKey().id()))
+                .map(node -> new CatalogFile(node.getValue()).readGroup())
+                .filter(stored -> stored != null && stored.group().equals(group) && stored.log() != null)
+                .count();
+    }
+}

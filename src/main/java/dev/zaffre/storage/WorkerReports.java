@@ -1,0 +1,115 @@
+package dev.zaffre.storage;
+
+import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.CatalogFile;
+import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.ReplicaPlan;
+import dev.zaffre.storage.replica.StorageMessages;
+import dev.zaffre.storage.replica.StorageMessages.Instructions;
+import dev.zaffre.storage.replica.StorageMessages.Report;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Response;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers each report of a worker with the files that it should copy, and those that it may delete. Thread-safe. */
+final class WorkerReports {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerReports.class);
+    private static final long PLAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record CachedPlan(ReplicaPlan plan, TableSet tables, long creationNanos) {}
+
+    private final CoordinatorCatalog catalog;
+    private final TablePins pins;
+    private final Holdings holdings;
+    private final Duration restoreDelay;
+    private final Set<String> refusedWorkerIds = ConcurrentHashMap.newKeySet();
+
+    @GuardedBy("this")
+    private @Nullable CachedPlan cachedPlan;
+
+    WorkerReports(CoordinatorCatalog catalog, TablePins pins, Holdings holdings, Duration restoreDelay) {
+        this.catalog = catalog;
+        this.pins = pins;
+        this.holdings = holdings;
+        this.restoreDelay = restoreDelay;
+    }
+
+    void registerHandler(Transport transport, Executor executor) {
+        transport.registerHandler(StorageMessages.REPORT, (connection, report, _) -> {
+            requireSameCluster(connection, report);
+            // On the event loop, so that the reports of one worker apply in order.
+            holdings.addReport(connection, report);
+            return CompletableFuture.supplyAsync(
+                    () -> Response.of(answerReport(connection.getPeer().nodeId(), report)), executor);
+        });
+    }
+
+    /** A worker that was accepted before either node had a catalog is disconnected, and refused when it joins again. */
+    private void requireSameCluster(Connection connection, Report report) {
+        String workerId = connection.getPeer().nodeId();
+        try {
+            CatalogFile.requireSameCluster(
+                    "the coordinator", catalog.getNode().findClusterId(), workerId, report.clusterId());
+        } catch (ZaffreException e) {
+            if (refusedWorkerIds.add(workerId)) {
+                LOGGER.error("Refusing a worker: {}", e.getMessage());
+            }
+            if (holdings.findWorker(workerId) != null) {
+                connection.close(e.getMessage());
+            }
+            throw e;
+        }
+    }
+
+    private Instructions answerReport(String workerId, Report report) {
+        Horizon horizon = catalog.findHorizon();
+        boolean hasTables = catalog.hasTables();
+        TableSet tables = pins.getCurrent();
+        ReplicaPlan plan = getPlan(tables);
+        boolean isVoter = catalog.getNode().listVoterIds().contains(workerId);
+        Set<String> blobIds =
+                isVoter || !report.blobIds().isEmpty() ? tables.getState().listBlobIds() : Set.of();
+        Set<Long> fileIds = Sets.union(report.heldFileIds(), report.damagedFileIds());
+        return new Instructions(
+                hasTables,
+                tables.getState().drainedWorkerIds().contains(workerId) ? pins.countPinsThatMayUse(workerId) : 1,
+                plan.listMissingFiles(workerId),
+                isVoter ? Sets.difference(blobIds, report.blobIds()) : Set.of(),
+                horizon == null
+                        ? null
+                        : new StorageMessages.Garbage(
+                                horizon,
+                                Set.copyOf(Sets.filter(fileIds, id -> !pins.isReferenced(id))),
+                                Set.copyOf(Sets.filter(fileIds, id -> isUnusedSurplus(plan, workerId, id))),
+                                Sets.difference(report.blobIds(), blobIds)));
+    }
+
+    /** A copy becomes surplus by a new holder or a new catalog, and a query that started earlier may still read it. */
+    private boolean isUnusedSurplus(ReplicaPlan plan, String workerId, long fileId) {
+        return plan.isSurplus(workerId, fileId) && !pins.hasSnapshotFromBefore(holdings.getLastAdditionNanos());
+    }
+
+    private synchronized ReplicaPlan getPlan(TableSet tables) {
+        long now = System.nanoTime();
+        if (cachedPlan == null
+                || !cachedPlan.tables().equals(tables)
+                || now - cachedPlan.creationNanos() > PLAN_LIFETIME_NANOS) {
+            Set<String> drainedIds = tables.getState().drainedWorkerIds();
+            cachedPlan = new CachedPlan(
+                    new ReplicaPlan(pins.listManifestsInUse(tables), drainedIds, holdings, restoreDelay), tables, now);
+        }
+        return cachedPlan.plan();
+    }
+}

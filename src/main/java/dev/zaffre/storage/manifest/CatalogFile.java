@@ -1,0 +1,51 @@
+package dev.zaffre.storage.manifest;
+
+import dev.zaffre.catalog.CatalogService;
+import dev.zaffre.catalog.StoredGroup;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog file of one node. The first group atomically replaces a {@link Format3Catalog}, so a node is either migrated
+ * or not, and an earlier release refuses to open a migrated one.
+ */
+public record CatalogFile(StorageDirectory directory) implements CatalogService.GroupFile {
+    /** Throws if two nodes have the tables of different clusters, because neither may replace the other. */
+    public static void requireSameCluster(
+            Object node, @Nullable Long clusterId, Object otherNode, @Nullable Long otherClusterId) {
+        if (clusterId != null && otherClusterId != null && !clusterId.equals(otherClusterId)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "%s has the tables of cluster %016x, but %s has those of cluster %016x."
+                                    .formatted(otherNode, otherClusterId, node, clusterId)
+                            + " Stop the nodes of the cluster to discard, and delete their tables/ directories.");
+        }
+    }
+
+    @Override
+    public @Nullable StoredGroup readGroup() {
+        return isFormat3() ? null : directory.readRecord(StorageDirectory.CATALOG_NAME, StoredGroup.class);
+    }
+
+    public @Nullable Format3Catalog readFormat3Catalog() {
+        return isFormat3() ? directory.readRecord(StorageDirectory.CATALOG_NAME, Format3Catalog.class) : null;
+    }
+
+    @Override
+    public @Nullable Long readLegacyClusterId() {
+        Format3Catalog catalog = readFormat3Catalog();
+        return catalog == null ? null : catalog.clusterId();
+    }
+
+    @Override
+    public void writeGroup(StoredGroup stored) throws IOException {
+        directory.writeBytes(StorageDirectory.CATALOG_NAME, MetadataCodec.encode(stored));
+    }
+
+    private boolean isFormat3() {
+        byte[] bytes = directory.readBytes(StorageDirectory.CATALOG_NAME);
+        return bytes != null && MetadataCodec.isFormat3(bytes);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.zaffre.storage.manifest;
+
+import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a node may delete its data files, or its manifest blobs. Every file is stored for a change whose begin is
+ * confirmed. So once the changes that were open when a file was first unneeded have ended, a commit has removed the file
+ * or aborted its change. That holds only within one history of the catalog: the files that a new history does not know are
+ * retained. Thread-safe.
+ */
+public final class GarbageCollector<T> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
+
+    /** A version of the catalog, read under a lease. {@code oldestOpenGeneration} is the maximum if no change is open. */
+    public record Horizon(long historyId, long generation, long oldestOpenGeneration) {
+        /** Returns a horizon that permits only the deletions that both permit. */
+        public Horizon intersect(Horizon other) {
+            return new Horizon(
+                    historyId,
+                    Math.max(generation, other.generation),
+                    Math.min(oldestOpenGeneration, other.oldestOpenGeneration));
+        }
+    }
+
+    /** Deletes one file. */
+    public interface Deleter<T> {
+        void deleteFile(T id) throws IOException;
+    }
+
+    private record History(long historyId, Set<String> retainedIds) {}
+
+    private final StorageDirectory directory;
+    private final String historyFileName;
+
+    @GuardedBy("this")
+    private final Map<T, Long> firstUnneededGenerations = new HashMap<>();
+
+    @GuardedBy("this")
+    private final Set<T> idsStoredInRound = new HashSet<>();
+
+    @GuardedBy("this")
+    private @Nullable History history;
+
+    private GarbageCollector(StorageDirectory directory, String historyFileName) {
+        this.directory = directory;
+        this.historyFileName = historyFileName;
+        history = directory.readRecord(historyFileName, History.class);
+    }
+
+    public static GarbageCollector<Long> ofDataFiles(StorageDirectory directory) {
+        return new GarbageCollector<>(directory, "data.history");
+    }
+
+    public static GarbageCollector<String> ofBlobs(StorageDirectory directory) {
+        return new GarbageCollector<>(directory, "manifest.history");
+    }
+
+    /** Call it before a file is stored, or an existing one is used in its place. */
+    public synchronized void protectFile(T id) {
+        firstUnneededGenerations.remove(id);
+        idsStoredInRound.add(id);
+    }
+
+    /** Call it before reading the arguments of {@link #deleteGarbage}. Rounds do not overlap. */
+    public synchronized void beginRound() {
+        idsStoredInRound.clear();
+    }
+
+    /** No table in use has {@code unreferencedIds}, and other nodes hold {@code surplusIds}. */
+    public synchronized void deleteGarbage(
+            Horizon horizon, Set<T> unreferencedIds, Set<T> surplusIds, Deleter<T> deleter) throws IOException {
+        Set<String> retainedIds = recordHistory(horizon.historyId(), unreferencedIds);
+        Set<T> unneededIds = Sets.difference(Sets.union(unreferencedIds, surplusIds), idsStoredInRound);
+        firstUnneededGenerations.keySet().retainAll(unneededIds);
+        for (T id : unneededIds) {
+            if (!retainedIds.contains(id.toString())
+                    && firstUnneededGenerations.computeIfAbsent(id, _ -> horizon.generation())
+                            < horizon.oldestOpenGeneration()) {
+                deleter.deleteFile(id);
+            }
+        }
+    }
+
+    /** Returns those of {@code unreferencedIds} that the history has never referred to, as text. */
+    @CanIgnoreReturnValue
+    public synchronized Set<String> recordHistory(long historyId, Set<T> unreferencedIds) throws IOException {
+        Set<String> retainedIds =
+                unreferencedIds.stream().map(Object::toString).collect(Collectors.toCollection(HashSet::new));
+        if (history != null && history.historyId() == historyId) {
+            retainedIds.retainAll(history.retainedIds());
+        } else if (!retainedIds.isEmpty()) {
+            LOGGER.warn("Retaining {} files in {} that are unknown to the catalog", retainedIds.size(), directory);
+        }
+        History next = new History(historyId, retainedIds);
+        if (!next.equals(history)) {
+            directory.writeBytes(historyFileName, MetadataCodec.encode(next));
+            history = next;
+        }
+        return retainedIds;
+    }
+}

@@ -1,0 +1,157 @@
+package dev.zaffre.storage.replica;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.ContentHash;
+import dev.zaffre.storage.manifest.GarbageCollector;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.RequestType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+
+/** The manifest blobs of one node. Coordinators and voters store all of the current ones. Thread-safe. */
+public final class BlobStore {
+    /** Returns those of the blobs that the recipient has. */
+    private static final RequestType<BlobIds, BlobIds> FIND_BLOBS =
+            new RequestType<>("storage.find_blobs", BlobIds.class, BlobIds.class);
+
+    /** Copies the blobs from the sender, and stores them durably. */
+    private static final RequestType<BlobIds, Empty> STORE_BLOBS =
+            new RequestType<>("storage.store_blobs", BlobIds.class, Empty.class);
+
+    private static final Duration FIND_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
+
+    record BlobIds(Set<String> ids) {}
+
+    private record Call<R>(Connection node, CompletableFuture<R> result) {}
+
+    private final StorageDirectory directory;
+    private final GarbageCollector<String> collector;
+    private final Set<String> blobIds = ConcurrentHashMap.newKeySet();
+
+    /** Verifies the stored blobs, and registers the handlers. */
+    public BlobStore(StorageDirectory directory, BlockingHandlers handlers) throws IOException {
+        this.directory = directory;
+        collector = GarbageCollector.ofBlobs(directory);
+        blobIds.addAll(Sets.filter(directory.listBlobIds(), id -> directory.findBlob(id) != null));
+        handlers.register(
+                FIND_BLOBS, (_, request) -> new BlobIds(Set.copyOf(Sets.intersection(request.ids(), blobIds))));
+        handlers.register(STORE_BLOBS, (sender, request) -> {
+            pullBlobs(request.ids(), sender);
+            return Empty.INSTANCE;
+        });
+    }
+
+    public Set<String> listBlobIds() {
+        return Set.copyOf(blobIds);
+    }
+
+    /** A blob that cannot be read counts as missing from then on. */
+    public byte[] readBlob(String blobId) throws IOException {
+        try {
+            return directory.readBlob(blobId);
+        } catch (IOException e) {
+            blobIds.remove(blobId);
+            throw e;
+        }
+    }
+
+    public void writeBlob(byte[] bytes) throws IOException {
+        collector.protectFile(ContentHash.compute(bytes));
+        blobIds.add(directory.writeBlob(bytes));
+    }
+
+    /** Blocks until this node has the blobs, all of which {@code source} has. */
+    public void pullBlobs(Set<String> ids, Connection source) throws IOException {
+        for (String blobId : ids) {
+            collector.protectFile(blobId);
+            if (!blobIds.contains(blobId)) {
+                byte[] bytes = FileTransfer.downloadBytes(source, StorageDirectory.getBlobName(blobId));
+                if (!ContentHash.compute(bytes).equals(blobId)) {
+                    throw new IOException("the manifest blob " + blobId + " of " + source + " is damaged");
+                }
+                writeBlob(bytes);
+            }
+        }
+    }
+
+    /** Blocks until this node has the blobs. It takes each missing one from the first of the sources to offer it. */
+    public void fetchBlobs(Set<String> ids, Supplier<List<Connection>> listSources) throws IOException {
+        Set<String> missingIds = Sets.difference(ids, blobIds);
+        Iterator<Call<BlobIds>> calls =
+                callNodes(missingIds.isEmpty() ? List.of() : listSources.get(), FIND_BLOBS, missingIds, FIND_TIMEOUT);
+        List<String> failures = new ArrayList<>();
+        while (!missingIds.isEmpty()) {
+            if (!calls.hasNext()) {
+                throw new IOException("no responsive node has " + missingIds.size() + " manifest blobs " + failures);
+            }
+            Call<BlobIds> call = calls.next();
+            try {
+                pullBlobs(call.result().join().ids(), call.node());
+            } catch (IOException | CompletionException e) {
+                failures.add(e.getMessage());
+            }
+        }
+    }
+
+    /** Sends blobs of this node to {@code targets}, and blocks until {@code requiredCount} of them have stored all. */
+    public void replicateBlobs(Set<String> ids, List<Connection> targets, int requiredCount) {
+        Iterator<Call<Empty>> calls = callNodes(targets, STORE_BLOBS, ids, STORE_TIMEOUT);
+        List<String> failures = new ArrayList<>();
+        int storedCount = 0;
+        while (storedCount < requiredCount) {
+            if (targets.size() - failures.size() < requiredCount) {
+                throw new ZaffreException(
+                        ErrorCode.BUSY,
+                        "Fewer than " + requiredCount + " voters stored the manifest; no table was changed: "
+                                + failures);
+            }
+            CompletableFuture<Empty> call = calls.next().result();
+            if (call.isCompletedExceptionally()) {
+                failures.add(ZaffreException.from(call.exceptionNow()).getMessage());
+            } else {
+                storedCount++;
+            }
+        }
+    }
+
+    /** See {@link GarbageCollector#beginRound}. */
+    public void beginCollection() {
+        collector.beginRound();
+    }
+
+    public void deleteGarbage(GarbageCollector.Horizon horizon, Set<String> unreferencedIds) throws IOException {
+        collector.deleteGarbage(horizon, unreferencedIds, Set.of(), blobId -> {
+            blobIds.remove(blobId);
+            Files.deleteIfExists(directory.resolve(StorageDirectory.getBlobName(blobId)));
+        });
+    }
+
+    /** Calls all nodes at once. The iterator blocks, and returns the calls in the order of their completion. */
+    private static <R> Iterator<Call<R>> callNodes(
+            List<Connection> nodes, RequestType<BlobIds, R> type, Set<String> ids, Duration timeout) {
+        BlockingQueue<Call<R>> completedCalls = new LinkedBlockingQueue<>();
+        for (Connection node : nodes) {
+            Call<R> call = new Call<>(node, node.call(type, new BlobIds(ids), timeout));
+            var _ = call.result().whenComplete((_, _) -> completedCalls.add(call));
+        }
+        return Iterators.transform(nodes.iterator(), _ -> Uninterruptibles.takeUninterruptibly(completedCalls));
+    }
+}

@@ -1,0 +1,209 @@
+package dev.zaffre.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.catalog.SimulatedCluster.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripted faults in simulated time. {@link AppendHistory} checks every read throughout. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3})
+class CatalogProtocolTest {
+    private static final Duration RESUMPTION_LIMIT = Duration.ofSeconds(15);
+    private static final Duration COMMIT_LIMIT = Duration.ofMillis(100);
+
+    private final long seed;
+    private SimulatedCluster cluster;
+    private AppendHistory history;
+
+    CatalogProtocolTest(long seed) {
+        this.seed = seed;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator-0", "worker-0", "worker-1", "worker-2"})
+    void losingOneNodeInterruptsNoReadAndCommitsResume(String lostId) {
+        startCluster(2, 3, 0);
+
+        cluster.getMachine(lostId).kill();
+        CompletableFuture<?> append = history.appendToken(getCoordinator(1));
+
+        assertThat(history.runUntil(
+                        RESUMPTION_LIMIT, () -> getCoordinator(1).readVersion().isEmpty()))
+                .isFalse();
+        assertThat(append).isCompleted();
+        assertThat(history.tryAppend(getCoordinator(1), COMMIT_LIMIT)).isTrue();
+    }
+
+    @Test
+    void aPausedCoordinatorHasNoLeaseWhenACommitIsConfirmedWithoutIt() {
+        startCluster(2, 3, 0);
+
+        getCoordinator(1).pause();
+
+        assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
+        assertThat(getCoordinator(1).readVersion()).isEmpty();
+        getCoordinator(1).resume();
+        assertGetsLease(getCoordinator(1));
+    }
+
+    @Test
+    void twoOfFourVotersCommitNothingButASoleCoordinatorKeepsReading() {
+        startCluster(1, 3, 0);
+
+        getWorker(0).kill();
+        getWorker(1).kill();
+
+        assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isFalse();
+        assertThat(getCoordinator(0).readVersion()).isPresent();
+    }
+
+    @Test
+    void aRestartedVoterCatchesUpFromTwoOfFour() {
+        startCluster(1, 3, 0);
+
+        getWorker(1).kill();
+        restartMachine(getCoordinator(0), null);
+
+        assertGetsLease(getCoordinator(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedVotersWaitForTheOnlyOneThatHasACommit(boolean areDisksEmpty) {
+        startCluster(1, 3, 0);
+        StoredGroup coordinatorDisk = areDisksEmpty ? null : getCoordinator(0).disk;
+        StoredGroup workerDisk = areDisksEmpty ? null : getWorker(1).disk;
+        getWorker(2).kill();
+        assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
+
+        getWorker(0).pause();
+        restartMachine(getCoordinator(0), coordinatorDisk);
+        restartMachine(getWorker(1), workerDisk);
+        getWorker(2).start();
+
+        assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isFalse();
+        assertThat(getCoordinator(0).readVersion()).isEmpty();
+        getWorker(0).resume();
+        assertGetsLease(getCoordinator(0));
+    }
+
+    @Test
+    void anAcknowledgmentFromBeforeARestartCompletesNoQuorum() {
+        startCluster(1, 4, 0);
+        Machine leader = getCoordinator(0);
+        List<Machine> others = List.of(getWorker(1), getWorker(2), getWorker(3));
+        others.forEach(worker -> cluster.blockLink(leader, worker));
+        CompletableFuture<?> append = history.appendToken(leader);
+        history.runFor(Duration.ofMillis(10));
+
+        cluster.partitionNetwork(List.of(leader));
+        restartMachine(getWorker(0), new StoredGroup(getWorker(0).disk.group(), null));
+        history.runFor(COMMIT_LIMIT);
+        Stream.of(0, 2, 3).map(this::getWorker).forEach(Machine::pause);
+        cluster.healNetwork();
+
+        history.runFor(RESUMPTION_LIMIT);
+        assertThat(append).isCompletedExceptionally();
+    }
+
+    @Test
+    void aFullRestartWithoutAVoterNeedsARecoveryThatTheVoterJoinsLater() {
+        startCluster(2, 3, 0);
+        cluster.listMachines().forEach(machine -> restartMachine(machine, machine.disk));
+        getWorker(2).kill();
+        history.runFor(RESUMPTION_LIMIT);
+        assertThat(getCoordinator(1).readVersion()).isEmpty();
+        assertThat(getCoordinator(1).getClient().describeVoters()).contains("[worker-2] do not", "cluster recover");
+
+        CompletableFuture<Boolean> recovery = getCoordinator(1).getClient().recoverCluster();
+
+        assertGetsLease(getCoordinator(0));
+        assertThat(recovery).isCompletedWithValue(true);
+        getWorker(2).start();
+        history.runFor(RESUMPTION_LIMIT);
+        assertThat(getCoordinator(0).getNode().listVoterIds()).hasSize(5);
+        assertThat(history.tryAppend(getCoordinator(0), COMMIT_LIMIT)).isTrue();
+    }
+
+    @Test
+    void aRecoveryLeavesAClusterWithAQuorumAlone() {
+        startCluster(2, 3, 0);
+        VoterGroup group = getCoordinator(0).getNode().findGroup();
+
+        CompletableFuture<Boolean> recovery = getCoordinator(0).getClient().recoverCluster();
+
+        history.runFor(RESUMPTION_LIMIT);
+        assertThat(recovery).isCompletedWithValue(false);
+        assertThat(getCoordinator(0).getNode().findGroup()).isEqualTo(group);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rack-0", "rack-1", "rack-2"})
+    void theVotersOfALostRackAndADrainedVoterAreReplaced(String lostRack) {
+        startCluster(1, 12, 3);
+        CatalogNode node = getCoordinator(0).getNode();
+
+        cluster.listMachines().stream()
+                .filter(machine -> machine.rack.equals(lostRack))
+                .forEach(Machine::kill);
+        history.runFor(RESUMPTION_LIMIT);
+        String drainedId = node.listVoterIds().getLast();
+        cluster.getMachine(drainedId).isDrained = true;
+        history.runFor(RESUMPTION_LIMIT);
+
+        assertThat(node.listVoterIds())
+                .hasSize(5)
+                .doesNotContain(drainedId)
+                .allMatch(id -> cluster.getMachine(id).isRunning());
+        assertThat(history.tryAppend(getCoordinator(0), COMMIT_LIMIT)).isTrue();
+    }
+
+    @Test
+    void aCoordinatorThatCannotReachTheLeaderKeepsItsLeaseThroughAFollower() {
+        startCluster(2, 3, 0);
+
+        cluster.blockLink(getCoordinator(0), getCoordinator(1));
+        cluster.blockLink(getCoordinator(1), getCoordinator(0));
+
+        assertThat(history.runUntil(
+                        Duration.ofMinutes(1),
+                        () -> getCoordinator(1).readVersion().isEmpty()))
+                .isFalse();
+        assertThat(history.tryAppend(getCoordinator(1), RESUMPTION_LIMIT)).isTrue();
+    }
+
+    private void startCluster(int coordinatorCount, int workerCount, int rackCount) {
+        cluster = new SimulatedCluster(seed, coordinatorCount, workerCount, rackCount);
+        history = new AppendHistory(cluster);
+        assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
+        history.runFor(Duration.ofSeconds(2));
+    }
+
+    private void assertGetsLease(Machine coordinator) {
+        assertThat(history.runUntil(
+                        RESUMPTION_LIMIT, () -> coordinator.readVersion().isPresent()))
+                .isTrue();
+    }
+
+    private static void restartMachine(Machine machine, StoredGroup disk) {
+        machine.kill();
+        machine.disk = disk;
+        machine.start();
+    }
+
+    private Machine getCoordinator(int index) {
+        return cluster.getMachine("coordinator-" + index);
+    }
+
+    private Machine getWorker(int index) {
+        return cluster.getMachine("worker-" + index);
+    }
+}
