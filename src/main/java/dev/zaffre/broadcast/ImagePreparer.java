@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast;
 
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -29,15 +30,18 @@ import org.slf4j.LoggerFactory;
  * the keys and columns that this coordinator's queries have used recently. Thread-safe.
  */
 final class ImagePreparer {
-    /** Has a worker load those sections of an image of which its queries read another version. */
-    static final RequestType<ImageDescriptor, Empty> PREFETCH_IMAGE =
-            new RequestType<>("broadcast.prefetch_image", ImageDescriptor.class, Empty.class);
+    
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ImagePreparer.class);
     /** Covers the nightly change of a table that is not queried on weekends. */
     private static final Duration MAX_IDLE_TIME = Duration.ofDays(3);
 
-    private static final int MAX_COLUMN_COUNT = 16_384;
+    /** An image is no longer prepared once this many versions in a row were not used, since each change waits for it. */
+private static final int MAX_UNUSED_VERSION_COUNT = 3;
+/** A starting worker loads the columns that were used within this time. */
+private static final Duration ACTIVE_TIME = Duration.ofSeconds(30);
+
+private static final int MAX_COLUMN_COUNT = 16_384;
     private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
     private static final Duration MIN_PREFETCH_TIMEOUT = Duration.ofSeconds(10);
     /** A throttled worker with one core loads an image at least this fast. */
@@ -45,9 +49,11 @@ final class ImagePreparer {
 
     private record UsedColumn(String tableName, List<String> keyNames, String columnName) {}
 
+private record LastUse(String imageId, long timeNanos, int laterVersionCount) {}
+
     private final BuildCluster cluster;
     private final Function<String, SharedImage> imagesById;
-    private final Cache<UsedColumn, Boolean> usedColumns = CacheBuilder.newBuilder()
+    private final Cache<UsedColumn, LastUse> usedColumns = CacheBuilder.newBuilder()
             .expireAfterWrite(MAX_IDLE_TIME)
             .maximumSize(MAX_COLUMN_COUNT)
             .build();
@@ -57,15 +63,24 @@ final class ImagePreparer {
         this.imagesById = imagesById;
     }
 
-    void recordUse(TableImage spec, List<String> keyNames) {
-        spec.columns()
-                .forEach(column -> usedColumns.put(new UsedColumn(spec.tableName(), keyNames, column.name()), true));
-    }
+    void recordUse(TableImage spec, List<String> keyNames, String imageId) {
+LastUse use = new LastUse(imageId, System.nanoTime(), 0);
+spec.columns().forEach(column -> usedColumns.put(new UsedColumn(spec.tableName(), keyNames, column.name()), use)); }
+
+/** Returns the sections that queries are reading. They read a key through the index, and seldom through its column. */
+List<SectionDescriptor> listActiveSections() {
+Set<SectionDescriptor> sections = new LinkedHashSet<>();
+usedColumns.asMap().forEach((column, use) -> {
+ if (System.nanoTime() - use.timeNanos() < ACTIVE_TIME.toNanos()) {
+  String name = column.keyNames().contains(column.columnName()) ? SectionId.INDEX_NAME : SectionId.getColumnSectionName(column.columnName());
+  imagesById.apply(use.imageId()).findSection(name).ifPresent(sections::add);
+ }
+});
+return List.copyOf(sections); }
 
     /** Blocks until the images are ready. It logs a failure, after which the first query builds what is missing. */
     void prepareVersion(TableSchema table, PlanRunner runner) {
-        usedColumns.asMap().keySet().stream()
-                .filter(column -> column.tableName().equals(table.name()))
+        usedColumns.asMap().keySet().stream().filter(column -> column.tableName().equals(table.name())).filter(this::countVersion)
                 .collect(Collectors.groupingBy(
                         UsedColumn::keyNames, Collectors.mapping(UsedColumn::columnName, Collectors.toSet())))
                 .forEach((keyNames, columnNames) -> {
@@ -81,7 +96,11 @@ final class ImagePreparer {
                 });
     }
 
-    private void prepareImage(TableSchema table, List<String> keyNames, Set<String> columnNames, PlanRunner runner) {
+    /** Counts a new version of the table of {@code column}, and returns whether the column is still considered in use. */
+private boolean countVersion(UsedColumn column) {
+return usedColumns.asMap().computeIfPresent(column, (_, use) -> use.laterVersionCount() < MAX_UNUSED_VERSION_COUNT ? new LastUse(use.imageId(), use.timeNanos(), use.laterVersionCount() + 1) : null) != null; }
+
+private void prepareImage(TableSchema table, List<String> keyNames, Set<String> columnNames, PlanRunner runner) {
         List<Column> columns = table.columns().stream()
                 .filter(column -> columnNames.contains(column.name()) && column.type() != null)
                 .map(column -> new Column(column.name(), requireNonNull(column.type())))
@@ -106,7 +125,7 @@ final class ImagePreparer {
         Duration timeout = MIN_PREFETCH_TIMEOUT.plusSeconds(size / MIN_BYTES_PER_SECOND);
         Map<LiveWorker, CompletableFuture<Empty>> calls = Maps.toMap(
                 cluster.liveWorkers().get(),
-                worker -> cluster.transport().connect(worker.address()).call(PREFETCH_IMAGE, descriptor, timeout));
+                worker -> cluster.transport().connect(worker.address()).call(ImagePrefetcher.PREFETCH_IMAGE, descriptor, timeout));
         CompletableFuture<Boolean> end = Futures.whenAllEnd(calls.values()).handle((_, _) -> true);
         while (cluster.liveWorkers().get().stream().map(calls::get).anyMatch(call -> call != null && !call.isDone())) {
             end.copy()

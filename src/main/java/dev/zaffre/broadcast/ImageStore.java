@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast;
 
+import dev.zaffre.common.NodeAddress;
 import com.google.common.collect.Lists;
 import dev.zaffre.broadcast.cache.SectionCache;
 import dev.zaffre.broadcast.cache.SectionDownloader;
@@ -62,7 +63,7 @@ public final class ImageStore implements AutoCloseable {
     private final SelectionCache selections;
     private final InlineImages inlineImages;
     private final ImageBuilder builder;
-    private final CompletableFuture<?> workingSetLoad;
+    private final ImagePrefetcher prefetcher;
 
     /**
      * Creates a store and registers its handlers with {@code transport}.
@@ -90,7 +91,7 @@ public final class ImageStore implements AutoCloseable {
                 configuration.get(BroadcastSettings.LEASE_TIMEOUT));
         sections = new SectionCache(
                 directory, limits, new SectionDownloader(transport, metrics.receivedBytes()), format, throttle);
-        workingSetLoad = sections.loadWorkingSet();
+        
         nodeMetrics.registerGauge(
                 "zaffre_broadcast_mapped_bytes",
                 "Mapped files of shared images. Those in use may exceed worker.cache_limit; the kernel can reclaim their pages.",
@@ -108,15 +109,14 @@ public final class ImageStore implements AutoCloseable {
                 archiveExecutor,
                 SAVE_INTERVAL,
                 () -> throttle.runWork(() -> !archiveExecutor.isShutdown(), sections::saveSections));
-        transport.registerHandler(
-                ImagePreparer.PREFETCH_IMAGE,
-                (_, descriptor, _) -> prefetchImage(descriptor).thenApply(_ -> Response.of(Empty.INSTANCE)));
+        prefetcher = new ImagePrefetcher(transport, sections); prefetcher.registerHandlers();
     }
 
-    /** Returns the end of loading the images that queries were using before the worker restarted. It never fails. */
-    public CompletableFuture<?> whenRestored() {
-        return workingSetLoad;
-    }
+    /**
+ * Loads, before the worker joins {@code coordinators}, the images that it was using before a restart and those that their
+ * queries are using. The result completes normally within a bounded time.
+ */
+public CompletableFuture<?> loadActiveImages(List<NodeAddress> coordinators) { return prefetcher.loadActiveImages(coordinators); }
 
     /** Returns the factory of a join, whose operators throw WORKER_LOST if no worker can send the image. */
     public OperatorFactory createJoinFactory(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
@@ -194,13 +194,7 @@ public final class ImageStore implements AutoCloseable {
         return new CachedImage(sections, descriptor, columnIndexes, queryPool);
     }
 
-    private CompletableFuture<?> prefetchImage(ImageDescriptor descriptor) {
-        return Futures.whenAllEnd(descriptor.listSections().stream()
-                .filter(section -> sections.isUsed(section.id().getContentKey().series()))
-                .map(section -> sections.loadSection(
-                        section.id(), descriptor.getOrigin(section), SectionCache.Purpose.PREFETCH))
-                .toList());
-    }
+    
 
     private static ThreadFactory createThreadFactory(String namePrefix) {
         return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();

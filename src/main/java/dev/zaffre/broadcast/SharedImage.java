@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast;
 
+import java.util.Optional;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.SectionId;
@@ -96,7 +97,10 @@ final class SharedImage {
                 .thenCompose(_ -> resolve(request));
     }
 
-    /**
+    synchronized Optional<SectionDescriptor> findSection(String name) {
+return Optional.ofNullable(locationsByName.get(name)).map(location -> new SectionDescriptor(location.id(), location.holder().address(), null)); }
+
+/**
      * Removes {@code source} as the holder of a section. The next search asks it first, in case it has recovered. Its other
      * sections stay, because no query may ever read them, as is usual for a key column, which only its builder holds.
      */
@@ -298,11 +302,7 @@ final class SharedImage {
 
     @GuardedBy("this")
     private ImageDescriptor createDescriptor(TableImage spec, List<String> names) {
-        List<SectionDescriptor> sections = new ArrayList<>();
-        for (String name : names) {
-            Location location = Objects.requireNonNull(locationsByName.get(name));
-            sections.add(new SectionDescriptor(location.id(), location.holder().address(), null));
-        }
+        List<SectionDescriptor> sections = new ArrayList<>(); names.forEach(name -> sections.add(findSection(name).orElseThrow()));
         SectionDescriptor indexSection = sections.removeLast();
         return new ImageDescriptor(
                 spec.keys(), sections, indexSection, cluster.transport().getAddress(), List.of());

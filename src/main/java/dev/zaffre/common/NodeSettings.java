@@ -22,13 +22,12 @@ public final class NodeSettings {
     public static final Setting<Duration> WARM_UP = new Setting<>(
             "node.warm_up",
             "How long a coordinator or worker runs synthetic queries before it joins. "
-                    + "Default: 8s, or 0 if it shares a machine and has fewer than 4 cores.",
+                    + "Default: 30s divided by its cores, and at least 8s; 0 if it shares a machine and has fewer than 4 cores.",
             Units::parseDuration,
             configuration -> Duration.ofSeconds(
                     configuration.get(CPU_COUNT)
                                     >= Math.min(4, Runtime.getRuntime().availableProcessors())
-                            ? 8
-                            : 0));
+                            ? Math.max(8, 30 / configuration.get(CPU_COUNT)) : 0));
     public static final Setting<Duration> SHUTDOWN_TIMEOUT = Setting.ofDuration(
             "node.shutdown_timeout",
             "How long after SIGTERM a coordinator lets its queries be read, and a worker lets its tasks finish.",

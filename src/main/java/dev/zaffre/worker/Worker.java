@@ -78,7 +78,7 @@ public final class Worker implements Node {
                 () -> !shutdown.isStopping()
                         && storage.whenCaughtUp().isDone()
                         && links.stream().anyMatch(CoordinatorLink::isJoined));
-        services.images().whenRestored().join();
+        services.images().loadActiveImages(options.coordinators()).join();
         links.forEach(CoordinatorLink::start);
     }
 

@@ -78,7 +78,24 @@ class TableChangeTest {
     }
 
     @Test
-    void failedPreparationLeavesTheBuildToTheFirstQuery() {
+void imageThatIsNoLongerUsedStopsDelayingChanges() {
+startCluster(Map.of(), false);
+
+for (int version = 0; version < 5; version++) { cluster.prepareVersion(cluster.directory, createNextVersion()); }
+
+assertThat(cluster.sumMetric("builds")).isEqualTo(4); }
+
+@Test
+void newWorkerLoadsTheImagesInUseBeforeItJoins() {
+startCluster(Map.of(), false);
+
+Worker worker = cluster.addWorker();
+
+long receivedBytes = worker.getMetric("received_bytes");
+verifyJoins(table);
+assertThat(worker.getMetric("received_bytes")).isPositive().isEqualTo(receivedBytes); }
+
+@Test void failedPreparationLeavesTheBuildToTheFirstQuery() {
         startCluster(Map.of(), false);
         TestTable next = createNextVersion();
         cluster.runPermission = CompletableFuture.failedFuture(new ZaffreException(ErrorCode.BUSY, "no memory"));

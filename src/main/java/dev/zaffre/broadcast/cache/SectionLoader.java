@@ -81,12 +81,7 @@ final class SectionLoader {
     SectionFile openFile(CachedSection section, @Nullable SectionOrigin origin) {
         return section.openFile(() -> {
             SectionId id = section.id;
-            SectionFile file = cache.getArchive().canRestore(section.key)
-                    ? runOnPlatformThread(
-                                    section,
-                                    () -> Optional.ofNullable(cache.getArchive().tryRestore(id)))
-                            .orElse(null)
-                    : null;
+            SectionFile file = cache.getArchive().tryRestore(id);
             if (file != null) {
                 return file;
             }
@@ -119,8 +114,7 @@ final class SectionLoader {
         }
         CachedSection patch = cache.pinSection(id.getPatchId(), section.isUrgent);
         try (MemoryContext memory = cache.createScratchMemory()) {
-            SectionFile file = runOnPlatformThread(
-                    section,
+            SectionFile file = throttle.callWork(() -> !section.isUrgent,
                     () -> fetchFile(patch, origin)
                             .readContent(patchBytes -> openFile(base, null)
                                     .readContent(baseBytes -> format.applyPatch(id, baseBytes, patchBytes, memory))));
@@ -138,12 +132,7 @@ final class SectionLoader {
         return null;
     }
 
-    /** A virtual thread is not preempted, so a long computation would delay all others. */
-    private <T> T runOnPlatformThread(CachedSection section, Supplier<T> work) {
-        return Futures.getResult(CompletableFuture.supplyAsync(
-                () -> throttle.callWork(() -> !section.isUrgent, work),
-                Thread.ofPlatform().name("broadcast-load").daemon()::start));
-    }
+    
 
     private CompletableFuture<?> fillStripe(
             CachedSection section, SectionOrigin origin, SectionFile file, int stripeIndex) {

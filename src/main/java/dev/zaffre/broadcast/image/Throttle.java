@@ -1,6 +1,8 @@
 package dev.zaffre.broadcast.image;
 
+import java.lang.management.ManagementFactory;
 import com.google.common.util.concurrent.RateLimiter;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -13,24 +15,22 @@ public final class Throttle {
     private static final double CPU_SHARE = 0.25;
     /** A worker that has started no query for this long is not throttled. */
     private static final Duration IDLE_TIME = Duration.ofSeconds(5);
-    /** A longer step has waited for the disk or the network. */
-    private static final Duration MAX_STEP_TIME = Duration.ofMillis(10);
+    
+private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private static final ScopedValue<Work> CURRENT_WORK = ScopedValue.newInstance();
 
     private final class Work {
         final BooleanSupplier isBackground;
-        long stepStartNanos = System.nanoTime();
+        long chargedCpuNanos = THREADS.getCurrentThreadCpuTime();
 
         Work(BooleanSupplier isBackground) {
             this.isBackground = isBackground;
         }
 
-        void endStep(long cpuNanos) {
+        void endStep(Duration otherCpuTime) { long cpuNanos = THREADS.getCurrentThreadCpuTime(); long stepMicros = (cpuNanos - chargedCpuNanos + otherCpuTime.toNanos()) / 1000; chargedCpuNanos = cpuNanos;
             if (isBackground.getAsBoolean() && System.nanoTime() - lastQueryNanos < IDLE_TIME.toNanos()) {
-                cpuMicros.acquire((int) (Math.min(cpuNanos, MAX_STEP_TIME.toNanos()) / 1000) + 1);
-            }
-            stepStartNanos = System.nanoTime();
+                cpuMicros.acquire(Math.clamp(stepMicros, 1, Integer.MAX_VALUE)); }
         }
     }
 
@@ -41,18 +41,13 @@ public final class Throttle {
         cpuMicros = RateLimiter.create(CPU_SHARE * cpuCount * 1_000_000);
     }
 
-    /** Charges the time since the previous call. It does nothing outside {@link #runWork}. */
-    public static void pauseIfDue() {
-        if (CURRENT_WORK.isBound()) {
-            Work work = CURRENT_WORK.get();
-            work.endStep(System.nanoTime() - work.stepStartNanos);
-        }
-    }
+    /** Charges this thread's CPU time since the previous call. It does nothing outside {@link #runWork}. */
+    public static void pauseIfDue() { pauseIfDue(Duration.ZERO); }
 
-    /** Charges {@code cpuTime}, for a step whose work other threads do. */
+    /** Also charges {@code cpuTime}, which other threads have spent on this work. */
     public static void pauseIfDue(Duration cpuTime) {
         if (CURRENT_WORK.isBound()) {
-            CURRENT_WORK.get().endStep(cpuTime.toNanos());
+            CURRENT_WORK.get().endStep(cpuTime);
         }
     }
 
