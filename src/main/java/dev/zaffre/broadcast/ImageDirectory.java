@@ -54,7 +54,10 @@ public final class ImageDirectory {
         BroadcastMetrics.register(metrics);
         preparer = new ImagePreparer(cluster, this::getSharedImage);
 
-        transport.registerSyncHandler(ImagePrefetcher.LIST_ACTIVE_SECTIONS, (_, _) -> new ImagePrefetcher.ActiveSections(preparer.listActiveSections())); new RouteServer(
+        transport.registerSyncHandler(
+                ImagePrefetcher.LIST_ACTIVE_SECTIONS,
+                (_, _) -> new ImagePrefetcher.ActiveSections(preparer.listActiveSections()));
+        new RouteServer(
                         () -> liveWorkers.get().stream()
                                 .map(LiveWorker::address)
                                 .toList(),
@@ -129,8 +132,9 @@ public final class ImageDirectory {
                 List<String> keyNames = table.keys().stream()
                         .map(key -> table.columns().get(key).name())
                         .toList();
-                String imageId = SectionId.createImageId(table.tableName(), table.tableVersion(), keyNames); preparer.recordUse(table, keyNames, imageId); yield getSharedImage(imageId)
-                        .resolve(new SharedImage.Request(table, cluster.runner(), false));
+                String imageId = SectionId.createImageId(table.tableName(), table.tableVersion(), keyNames);
+                preparer.recordUse(table, keyNames, imageId);
+                yield getSharedImage(imageId).resolve(new SharedImage.Request(table, cluster.runner(), false));
             }
         };
     }

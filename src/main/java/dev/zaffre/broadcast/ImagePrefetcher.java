@@ -1,27 +1,28 @@
 package dev.zaffre.broadcast;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.zaffre.transport.Empty;
+import dev.zaffre.broadcast.cache.SectionCache;
+import dev.zaffre.broadcast.cache.SectionCache.Purpose;
+import dev.zaffre.broadcast.cache.SectionOrigin;
 import dev.zaffre.common.Futures;
-import java.util.List;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Response;
-import dev.zaffre.broadcast.cache.SectionCache;
-import dev.zaffre.broadcast.cache.SectionOrigin;
-import java.util.concurrent.TimeUnit;
 import dev.zaffre.transport.Transport;
-
-import dev.zaffre.broadcast.cache.SectionCache.Purpose;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Loads shared images on a worker before its queries need them: those of a new table version, and those in use when it starts. */
 final class ImagePrefetcher {
     /** Has a worker load those sections of an image of which its queries have read another version. */
-    static final RequestType<ImageDescriptor, Empty> PREFETCH_IMAGE = new RequestType<>("broadcast.prefetch_image", ImageDescriptor.class, Empty.class);
+    static final RequestType<ImageDescriptor, Empty> PREFETCH_IMAGE =
+            new RequestType<>("broadcast.prefetch_image", ImageDescriptor.class, Empty.class);
 
     /** Asks a coordinator for the sections that its queries are reading. */
-    static final RequestType<Empty, ActiveSections> LIST_ACTIVE_SECTIONS = new RequestType<>("broadcast.list_active_sections", Empty.class, ActiveSections.class);
+    static final RequestType<Empty, ActiveSections> LIST_ACTIVE_SECTIONS =
+            new RequestType<>("broadcast.list_active_sections", Empty.class, ActiveSections.class);
 
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(1);
 
@@ -39,21 +40,27 @@ final class ImagePrefetcher {
     }
 
     void registerHandlers() {
-        transport.registerHandler(PREFETCH_IMAGE, (_, descriptor, _) -> prefetchImage(descriptor).thenApply(_ -> Response.of(Empty.INSTANCE)));
+        transport.registerHandler(
+                PREFETCH_IMAGE,
+                (_, descriptor, _) -> prefetchImage(descriptor).thenApply(_ -> Response.of(Empty.INSTANCE)));
     }
 
     /** Loads the saved working set, and then what the queries of {@code coordinators} are reading. The result never fails. */
     CompletableFuture<?> loadActiveImages(List<NodeAddress> coordinators) {
         return cache.loadWorkingSet()
-                .thenCompose(_ -> Futures.whenAllEnd(coordinators.stream().map(this::loadActiveSections).toList()))
+                .thenCompose(_ -> Futures.whenAllEnd(
+                        coordinators.stream().map(this::loadActiveSections).toList()))
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, START_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private CompletableFuture<?> loadActiveSections(NodeAddress coordinator) {
-        return transport.connect(coordinator).call(LIST_ACTIVE_SECTIONS, Empty.INSTANCE, LIST_TIMEOUT)
+        return transport
+                .connect(coordinator)
+                .call(LIST_ACTIVE_SECTIONS, Empty.INSTANCE, LIST_TIMEOUT)
                 .thenCompose(active -> Futures.whenAllEnd(active.sections().stream()
-                        .map(section -> cache.loadSection(section.id(), new SectionOrigin(section.source(), coordinator), Purpose.PREREQUISITE))
+                        .map(section -> cache.loadSection(
+                                section.id(), new SectionOrigin(section.source(), coordinator), Purpose.PREREQUISITE))
                         .toList()));
     }
 

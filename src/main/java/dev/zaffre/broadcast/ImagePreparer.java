@@ -1,6 +1,5 @@
 package dev.zaffre.broadcast;
 
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -13,8 +12,8 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec.TableImage;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.transport.Empty;
-import dev.zaffre.transport.RequestType;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,18 +29,17 @@ import org.slf4j.LoggerFactory;
  * the keys and columns that this coordinator's queries have used recently. Thread-safe.
  */
 final class ImagePreparer {
-    
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ImagePreparer.class);
     /** Covers the nightly change of a table that is not queried on weekends. */
     private static final Duration MAX_IDLE_TIME = Duration.ofDays(3);
 
     /** An image is no longer prepared once this many versions in a row were not used, since each change waits for it. */
-private static final int MAX_UNUSED_VERSION_COUNT = 3;
-/** A starting worker loads the columns that were used within this time. */
-private static final Duration ACTIVE_TIME = Duration.ofSeconds(30);
+    private static final int MAX_UNUSED_VERSION_COUNT = 3;
+    /** A starting worker loads the columns that were used within this time. */
+    private static final Duration ACTIVE_TIME = Duration.ofSeconds(30);
 
-private static final int MAX_COLUMN_COUNT = 16_384;
+    private static final int MAX_COLUMN_COUNT = 16_384;
     private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
     private static final Duration MIN_PREFETCH_TIMEOUT = Duration.ofSeconds(10);
     /** A throttled worker with one core loads an image at least this fast. */
@@ -49,7 +47,7 @@ private static final int MAX_COLUMN_COUNT = 16_384;
 
     private record UsedColumn(String tableName, List<String> keyNames, String columnName) {}
 
-private record LastUse(String imageId, long timeNanos, int laterVersionCount) {}
+    private record LastUse(String imageId, long timeNanos, int laterVersionCount) {}
 
     private final BuildCluster cluster;
     private final Function<String, SharedImage> imagesById;
@@ -64,23 +62,30 @@ private record LastUse(String imageId, long timeNanos, int laterVersionCount) {}
     }
 
     void recordUse(TableImage spec, List<String> keyNames, String imageId) {
-LastUse use = new LastUse(imageId, System.nanoTime(), 0);
-spec.columns().forEach(column -> usedColumns.put(new UsedColumn(spec.tableName(), keyNames, column.name()), use)); }
+        LastUse use = new LastUse(imageId, System.nanoTime(), 0);
+        spec.columns()
+                .forEach(column -> usedColumns.put(new UsedColumn(spec.tableName(), keyNames, column.name()), use));
+    }
 
-/** Returns the sections that queries are reading. They read a key through the index, and seldom through its column. */
-List<SectionDescriptor> listActiveSections() {
-Set<SectionDescriptor> sections = new LinkedHashSet<>();
-usedColumns.asMap().forEach((column, use) -> {
- if (System.nanoTime() - use.timeNanos() < ACTIVE_TIME.toNanos()) {
-  String name = column.keyNames().contains(column.columnName()) ? SectionId.INDEX_NAME : SectionId.getColumnSectionName(column.columnName());
-  imagesById.apply(use.imageId()).findSection(name).ifPresent(sections::add);
- }
-});
-return List.copyOf(sections); }
+    /** Returns the sections that queries are reading. They read a key through the index, and seldom through its column. */
+    List<SectionDescriptor> listActiveSections() {
+        Set<SectionDescriptor> sections = new LinkedHashSet<>();
+        usedColumns.asMap().forEach((column, use) -> {
+            if (System.nanoTime() - use.timeNanos() < ACTIVE_TIME.toNanos()) {
+                String name = column.keyNames().contains(column.columnName())
+                        ? SectionId.INDEX_NAME
+                        : SectionId.getColumnSectionName(column.columnName());
+                imagesById.apply(use.imageId()).findSection(name).ifPresent(sections::add);
+            }
+        });
+        return List.copyOf(sections);
+    }
 
     /** Blocks until the images are ready. It logs a failure, after which the first query builds what is missing. */
     void prepareVersion(TableSchema table, PlanRunner runner) {
-        usedColumns.asMap().keySet().stream().filter(column -> column.tableName().equals(table.name())).filter(this::countVersion)
+        usedColumns.asMap().keySet().stream()
+                .filter(column -> column.tableName().equals(table.name()))
+                .filter(this::countVersion)
                 .collect(Collectors.groupingBy(
                         UsedColumn::keyNames, Collectors.mapping(UsedColumn::columnName, Collectors.toSet())))
                 .forEach((keyNames, columnNames) -> {
@@ -97,10 +102,18 @@ return List.copyOf(sections); }
     }
 
     /** Counts a new version of the table of {@code column}, and returns whether the column is still considered in use. */
-private boolean countVersion(UsedColumn column) {
-return usedColumns.asMap().computeIfPresent(column, (_, use) -> use.laterVersionCount() < MAX_UNUSED_VERSION_COUNT ? new LastUse(use.imageId(), use.timeNanos(), use.laterVersionCount() + 1) : null) != null; }
+    private boolean countVersion(UsedColumn column) {
+        return usedColumns
+                        .asMap()
+                        .computeIfPresent(
+                                column,
+                                (_, use) -> use.laterVersionCount() < MAX_UNUSED_VERSION_COUNT
+                                        ? new LastUse(use.imageId(), use.timeNanos(), use.laterVersionCount() + 1)
+                                        : null)
+                != null;
+    }
 
-private void prepareImage(TableSchema table, List<String> keyNames, Set<String> columnNames, PlanRunner runner) {
+    private void prepareImage(TableSchema table, List<String> keyNames, Set<String> columnNames, PlanRunner runner) {
         List<Column> columns = table.columns().stream()
                 .filter(column -> columnNames.contains(column.name()) && column.type() != null)
                 .map(column -> new Column(column.name(), requireNonNull(column.type())))
@@ -125,7 +138,9 @@ private void prepareImage(TableSchema table, List<String> keyNames, Set<String> 
         Duration timeout = MIN_PREFETCH_TIMEOUT.plusSeconds(size / MIN_BYTES_PER_SECOND);
         Map<LiveWorker, CompletableFuture<Empty>> calls = Maps.toMap(
                 cluster.liveWorkers().get(),
-                worker -> cluster.transport().connect(worker.address()).call(ImagePrefetcher.PREFETCH_IMAGE, descriptor, timeout));
+                worker -> cluster.transport()
+                        .connect(worker.address())
+                        .call(ImagePrefetcher.PREFETCH_IMAGE, descriptor, timeout));
         CompletableFuture<Boolean> end = Futures.whenAllEnd(calls.values()).handle((_, _) -> true);
         while (cluster.liveWorkers().get().stream().map(calls::get).anyMatch(call -> call != null && !call.isDone())) {
             end.copy()

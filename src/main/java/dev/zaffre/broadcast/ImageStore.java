@@ -1,6 +1,5 @@
 package dev.zaffre.broadcast;
 
-import dev.zaffre.common.NodeAddress;
 import com.google.common.collect.Lists;
 import dev.zaffre.broadcast.cache.SectionCache;
 import dev.zaffre.broadcast.cache.SectionDownloader;
@@ -16,8 +15,8 @@ import dev.zaffre.broadcast.join.SelectionCache;
 import dev.zaffre.broadcast.join.SelectionCache.BuildFilter;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
-import dev.zaffre.common.Futures;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.Timers;
@@ -29,8 +28,6 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.PlanNode.BuildImage;
 import dev.zaffre.plan.PlanNode.ImageRows;
-import dev.zaffre.transport.Empty;
-import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,7 +88,7 @@ public final class ImageStore implements AutoCloseable {
                 configuration.get(BroadcastSettings.LEASE_TIMEOUT));
         sections = new SectionCache(
                 directory, limits, new SectionDownloader(transport, metrics.receivedBytes()), format, throttle);
-        
+
         nodeMetrics.registerGauge(
                 "zaffre_broadcast_mapped_bytes",
                 "Mapped files of shared images. Those in use may exceed worker.cache_limit; the kernel can reclaim their pages.",
@@ -109,14 +106,17 @@ public final class ImageStore implements AutoCloseable {
                 archiveExecutor,
                 SAVE_INTERVAL,
                 () -> throttle.runWork(() -> !archiveExecutor.isShutdown(), sections::saveSections));
-        prefetcher = new ImagePrefetcher(transport, sections); prefetcher.registerHandlers();
+        prefetcher = new ImagePrefetcher(transport, sections);
+        prefetcher.registerHandlers();
     }
 
     /**
- * Loads, before the worker joins {@code coordinators}, the images that it was using before a restart and those that their
- * queries are using. The result completes normally within a bounded time.
- */
-public CompletableFuture<?> loadActiveImages(List<NodeAddress> coordinators) { return prefetcher.loadActiveImages(coordinators); }
+     * Loads, before the worker joins {@code coordinators}, the images that it was using before a restart and those that their
+     * queries are using. The result completes normally within a bounded time.
+     */
+    public CompletableFuture<?> loadActiveImages(List<NodeAddress> coordinators) {
+        return prefetcher.loadActiveImages(coordinators);
+    }
 
     /** Returns the factory of a join, whose operators throw WORKER_LOST if no worker can send the image. */
     public OperatorFactory createJoinFactory(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
@@ -193,8 +193,6 @@ public CompletableFuture<?> loadActiveImages(List<NodeAddress> coordinators) { r
         }
         return new CachedImage(sections, descriptor, columnIndexes, queryPool);
     }
-
-    
 
     private static ThreadFactory createThreadFactory(String namePrefix) {
         return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();

@@ -154,7 +154,7 @@ final class SectionPublisher implements AutoCloseable {
 
     private @Nullable RowOrder computeOrder(KeyIndex keyIndex) {
         RowOrder rowOrder = new RowOrder(
-                keyIndex.getNumbering(),
+                keyIndex.getRowCount(),
                 writeFile(RowOrder.createWriter(keyIndex, table, request.keys()))
                         .getBuffer());
         return rowOrder.isIdentity() ? null : rowOrder;

@@ -1,6 +1,5 @@
 package dev.zaffre.broadcast;
 
-import java.util.Optional;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.SectionId;
@@ -25,7 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -98,9 +97,12 @@ final class SharedImage {
     }
 
     synchronized Optional<SectionDescriptor> findSection(String name) {
-return Optional.ofNullable(locationsByName.get(name)).map(location -> new SectionDescriptor(location.id(), location.holder().address(), null)); }
+        return Optional.ofNullable(locationsByName.get(name))
+                .map(location ->
+                        new SectionDescriptor(location.id(), location.holder().address(), null));
+    }
 
-/**
+    /**
      * Removes {@code source} as the holder of a section. The next search asks it first, in case it has recovered. Its other
      * sections stay, because no query may ever read them, as is usual for a key column, which only its builder holds.
      */
@@ -302,7 +304,8 @@ return Optional.ofNullable(locationsByName.get(name)).map(location -> new Sectio
 
     @GuardedBy("this")
     private ImageDescriptor createDescriptor(TableImage spec, List<String> names) {
-        List<SectionDescriptor> sections = new ArrayList<>(); names.forEach(name -> sections.add(findSection(name).orElseThrow()));
+        List<SectionDescriptor> sections = new ArrayList<>();
+        names.forEach(name -> sections.add(findSection(name).orElseThrow()));
         SectionDescriptor indexSection = sections.removeLast();
         return new ImageDescriptor(
                 spec.keys(), sections, indexSection, cluster.transport().getAddress(), List.of());

@@ -27,7 +27,8 @@ public final class NodeSettings {
             configuration -> Duration.ofSeconds(
                     configuration.get(CPU_COUNT)
                                     >= Math.min(4, Runtime.getRuntime().availableProcessors())
-                            ? Math.max(8, 30 / configuration.get(CPU_COUNT)) : 0));
+                            ? Math.max(8, 30 / configuration.get(CPU_COUNT))
+                            : 0));
     public static final Setting<Duration> SHUTDOWN_TIMEOUT = Setting.ofDuration(
             "node.shutdown_timeout",
             "How long after SIGTERM a coordinator lets its queries be read, and a worker lets its tasks finish.",

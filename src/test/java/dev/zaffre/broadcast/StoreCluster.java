@@ -153,11 +153,20 @@ final class StoreCluster implements AutoCloseable {
         stopWorkers();
         action.run();
         workers.replaceAll(worker -> startWorker(worker.identity().id(), worker.harness()));
-        workers.forEach(worker -> worker.store().loadActiveImages(List.of()).join()); liveWorkers.addAll(workers); }
+        workers.forEach(worker -> worker.store().loadActiveImages(List.of()).join());
+        liveWorkers.addAll(workers);
+    }
 
-/** Starts a worker with an empty directory. */
-Worker addWorker() { Worker worker = startWorker("worker-" + workers.size(), new OperatorHarness(4096));
-workers.add(worker); worker.store().loadActiveImages(List.of(coordinatorTransport.getAddress())).join(); liveWorkers.add(worker); return worker; }
+    /** Starts a worker with an empty directory. */
+    Worker addWorker() {
+        Worker worker = startWorker("worker-" + workers.size(), new OperatorHarness(4096));
+        workers.add(worker);
+        worker.store()
+                .loadActiveImages(List.of(coordinatorTransport.getAddress()))
+                .join();
+        liveWorkers.add(worker);
+        return worker;
+    }
 
     void prepareVersion(ImageDirectory coordinator, TestTable table) {
         coordinator

@@ -78,24 +78,40 @@ class TableChangeTest {
     }
 
     @Test
-void imageThatIsNoLongerUsedStopsDelayingChanges() {
-startCluster(Map.of(), false);
+    void repetitionOfAnAbortedChangeReusesItsSections() {
+        startCluster(Map.of(), false);
+        cluster.prepareVersion(cluster.directory, createNextVersion());
+        long receivedBytes = cluster.sumMetric("received_bytes");
 
-for (int version = 0; version < 5; version++) { cluster.prepareVersion(cluster.directory, createNextVersion()); }
+        verifyJoins(createNextVersion());
 
-assertThat(cluster.sumMetric("builds")).isEqualTo(4); }
+        assertThat(cluster.sumMetric("received_bytes")).isEqualTo(receivedBytes);
+    }
 
-@Test
-void newWorkerLoadsTheImagesInUseBeforeItJoins() {
-startCluster(Map.of(), false);
+    @Test
+    void imageThatIsNoLongerUsedStopsDelayingChanges() {
+        startCluster(Map.of(), false);
 
-Worker worker = cluster.addWorker();
+        for (int version = 0; version < 5; version++) {
+            cluster.prepareVersion(cluster.directory, createNextVersion());
+        }
 
-long receivedBytes = worker.getMetric("received_bytes");
-verifyJoins(table);
-assertThat(worker.getMetric("received_bytes")).isPositive().isEqualTo(receivedBytes); }
+        assertThat(cluster.sumMetric("builds")).isEqualTo(4);
+    }
 
-@Test void failedPreparationLeavesTheBuildToTheFirstQuery() {
+    @Test
+    void newWorkerLoadsTheImagesInUseBeforeItJoins() {
+        startCluster(Map.of(), false);
+
+        Worker worker = cluster.addWorker();
+
+        long receivedBytes = worker.getMetric("received_bytes");
+        verifyJoins(table);
+        assertThat(worker.getMetric("received_bytes")).isPositive().isEqualTo(receivedBytes);
+    }
+
+    @Test
+    void failedPreparationLeavesTheBuildToTheFirstQuery() {
         startCluster(Map.of(), false);
         TestTable next = createNextVersion();
         cluster.runPermission = CompletableFuture.failedFuture(new ZaffreException(ErrorCode.BUSY, "no memory"));

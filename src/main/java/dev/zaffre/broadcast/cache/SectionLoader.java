@@ -7,10 +7,8 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,7 +112,8 @@ final class SectionLoader {
         }
         CachedSection patch = cache.pinSection(id.getPatchId(), section.isUrgent);
         try (MemoryContext memory = cache.createScratchMemory()) {
-            SectionFile file = throttle.callWork(() -> !section.isUrgent,
+            SectionFile file = throttle.callWork(
+                    () -> !section.isUrgent,
                     () -> fetchFile(patch, origin)
                             .readContent(patchBytes -> openFile(base, null)
                                     .readContent(baseBytes -> format.applyPatch(id, baseBytes, patchBytes, memory))));
@@ -131,8 +130,6 @@ final class SectionLoader {
         }
         return null;
     }
-
-    
 
     private CompletableFuture<?> fillStripe(
             CachedSection section, SectionOrigin origin, SectionFile file, int stripeIndex) {

@@ -33,21 +33,21 @@ public final class NumberedColumn {
     }
 
     int getCount() {
-        return order == null ? column.getRowCount() : order.numbering().getCount();
+        return order == null ? column.getRowCount() : order.count();
     }
 
     boolean isLive(int number) {
-        return order == null || order.numbering().isLive(number);
+        return order == null || order.getTableRow(number) >= 0;
     }
 
     Vector readRange(int firstNumber, int count) {
         return gather(ColumnSource.fillRows(rows, firstNumber, count), count);
     }
 
-    /** Returns the values of {@code numbers}, which are valid until the next call. */
+    /** Returns the values of {@code numbers}, which are valid until the next call. A dead number has that of row 0. */
     Vector gather(int[] numbers, int count) {
         for (int index = 0; index < count; index++) {
-            rows[index] = order == null ? numbers[index] : order.tableRows().getInt(numbers[index]);
+            rows[index] = order == null ? numbers[index] : Math.max(0, order.getTableRow(numbers[index]));
         }
         return column.gather(rows, count, scratch);
     }

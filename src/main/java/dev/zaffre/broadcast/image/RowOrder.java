@@ -4,8 +4,8 @@ import dev.zaffre.memory.Buffer;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The table row of each number of an index that continues an earlier one, as an int. A dead number has row 0. */
-public record RowOrder(KeyNumbering numbering, Buffer tableRows) {
+/** For each of the {@code count} numbers of an index, its table row plus one as an int, or 0 if the number is dead. */
+public record RowOrder(int count, Buffer tableRows) {
     @FunctionalInterface
     interface KeyVisitor {
         /** {@code number} is {@link WordTable#NO_ROW} if the index lacks {@code word}. */
@@ -21,7 +21,7 @@ public record RowOrder(KeyNumbering numbering, Buffer tableRows) {
                 if (number == WordTable.NO_ROW) {
                     throw cursor.createCorruptionException("the index lacks the key of table row " + tableRow);
                 }
-                tableRows.setInt(number, tableRow);
+                tableRows.setInt(number, tableRow + 1);
             });
         });
     }
@@ -43,7 +43,11 @@ public record RowOrder(KeyNumbering numbering, Buffer tableRows) {
 
     /** Returns whether each number is live and equals its table row. */
     public boolean isIdentity() {
-        return numbering.getLiveBitmap() == null
-                && IntStream.range(0, numbering.getCount()).allMatch(number -> tableRows.getInt(number) == number);
+        return IntStream.range(0, count).allMatch(number -> getTableRow(number) == number);
+    }
+
+    /** Returns -1 for a dead number. */
+    int getTableRow(int number) {
+        return tableRows.getInt(number) - 1;
     }
 }

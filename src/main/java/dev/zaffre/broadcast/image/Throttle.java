@@ -1,7 +1,7 @@
 package dev.zaffre.broadcast.image;
 
-import java.lang.management.ManagementFactory;
 import com.google.common.util.concurrent.RateLimiter;
+import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -15,8 +15,8 @@ public final class Throttle {
     private static final double CPU_SHARE = 0.25;
     /** A worker that has started no query for this long is not throttled. */
     private static final Duration IDLE_TIME = Duration.ofSeconds(5);
-    
-private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private static final ScopedValue<Work> CURRENT_WORK = ScopedValue.newInstance();
 
@@ -28,9 +28,13 @@ private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
             this.isBackground = isBackground;
         }
 
-        void endStep(Duration otherCpuTime) { long cpuNanos = THREADS.getCurrentThreadCpuTime(); long stepMicros = (cpuNanos - chargedCpuNanos + otherCpuTime.toNanos()) / 1000; chargedCpuNanos = cpuNanos;
+        void endStep(Duration otherCpuTime) {
+            long cpuNanos = THREADS.getCurrentThreadCpuTime();
+            long stepMicros = (cpuNanos - chargedCpuNanos + otherCpuTime.toNanos()) / 1000;
+            chargedCpuNanos = cpuNanos;
             if (isBackground.getAsBoolean() && System.nanoTime() - lastQueryNanos < IDLE_TIME.toNanos()) {
-                cpuMicros.acquire(Math.clamp(stepMicros, 1, Integer.MAX_VALUE)); }
+                cpuMicros.acquire(Math.clamp(stepMicros, 1, Integer.MAX_VALUE));
+            }
         }
     }
 
@@ -42,7 +46,9 @@ private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     }
 
     /** Charges this thread's CPU time since the previous call. It does nothing outside {@link #runWork}. */
-    public static void pauseIfDue() { pauseIfDue(Duration.ZERO); }
+    public static void pauseIfDue() {
+        pauseIfDue(Duration.ZERO);
+    }
 
     /** Also charges {@code cpuTime}, which other threads have spent on this work. */
     public static void pauseIfDue(Duration cpuTime) {
