@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnCache implements AutoCloseable {
     private static final double PROTECTED_FRACTION = 0.8;
+    private static final double FULL_FRACTION = 0.9;
     private static final int MAX_ENTRY_DIVISOR = 8;
     /** Charged for the heap objects of an entry, which bounds the number of tiny entries. */
     private static final int ENTRY_OVERHEAD = 2 << 10;
@@ -92,6 +93,11 @@ public final class ColumnCache implements AutoCloseable {
 
     public long getLimit() {
         return limit;
+    }
+
+    /** Returns whether a new entry would probably evict another. */
+    boolean isFull() {
+        return pool.getUsedBytes() > limit * FULL_FRACTION;
     }
 
     /**

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * it has become frequent. A task never waits for another's load, because that one may be blocked or have a lower priority.
  */
 abstract sealed class ColumnLoad permits StoredLoad, DerivedLoad {
-    /** A chunk enters the cache at its second whole read, or after as much work in partial reads. */
-    private static final double WHOLE_READ_COST = 0.5;
+    /** A chunk enters free cache space at its second whole read, or after as much work in partial reads. */
+    private static final int READ_COUNT_TO_ADMIT = 2;
+
+    /** Replacing a chunk costs more than a read, and the victim is often just as popular. */
+    private static final int READ_COUNT_TO_REPLACE = 16;
 
     /** Above this fraction of its blocks, a chunk is read with one request. */
     private static final double MAX_PARTIAL_FRACTION = 0.75;
@@ -104,7 +107,8 @@ abstract sealed class ColumnLoad permits StoredLoad, DerivedLoad {
         ScanResources resources = load.getResources();
         resources.metrics.cacheMisses().increment();
         double fraction = whole ? 1 : load.getMask().getBlockFraction();
-        double cost = WHOLE_READ_COST * Math.min(1, fraction + (double) ChunkExtent.MAX_GAP_SIZE / extent.size());
+        double cost = Math.min(1, fraction + (double) ChunkExtent.MAX_GAP_SIZE / extent.size())
+                / (resources.cache.isFull() ? READ_COUNT_TO_REPLACE : READ_COUNT_TO_ADMIT);
         MemoryContext memory = reserveMemory(resources.readDemand.addCost(getKey(), cost), extent.size());
         isPartial = cacheValue == null && fraction <= MAX_PARTIAL_FRACTION;
         RowMask mask = isPartial ? load.getMask() : null;

@@ -81,7 +81,7 @@ final class DerivedLoad extends ColumnLoad {
     Vector readSelectedRows(Rows rows) {
         return getChunk() != null
                 ? super.readSelectedRows(rows)
-                : mapper.map(getInput().readSelectedRows(rows), rows.count());
+                : mapper.map(getInput().readSelectedRows(rows), rows.getCount());
     }
 
     @Override
@@ -157,12 +157,12 @@ final class DerivedLoad extends ColumnLoad {
         Vector input = getInput().readRows(rows);
         Chunk earlier = chunkRead.resultNow().orElse(null);
         Vector batch = earlier == null
-                ? mapper.map(input, rows.count())
+                ? mapper.map(input, rows.getCount())
                 : mapper.update(
                         input,
                         new ChunkValues(earlier, null, true).read(rows, computation.earlierScratch()),
-                        rows.count());
-        results.appendRange(new Vector(results.getType(), batch.values(), batch.nulls(), null), 0, rows.count());
+                        rows.getCount());
+        results.appendRange(new Vector(results.getType(), batch.values(), batch.nulls(), null), 0, rows.getCount());
         if (results.getRowCount() < rowCount) {
             return false;
         }

@@ -102,7 +102,7 @@ final class SplitLoad {
     @Nullable
     Rows takeRows(int maxCount, int[] indexes) {
         Rows rows = mask.findRows(nextRow, maxCount, indexes);
-        nextRow = rows == null || rows.count() < maxCount ? split.getRowCount() : rows.getEndRow();
+        nextRow = rows == null ? split.getRowCount() : rows.getEndRow();
         return rows;
     }
 

@@ -98,7 +98,7 @@ final class SplitReader {
         for (int columnIndex : columnIndexes) {
             vectors.add(load.getColumn(columnIndex).readSelectedRows(rows));
         }
-        return new Batch(rows.count(), vectors, load.getSplit().id());
+        return new Batch(rows.getCount(), vectors, load.getSplit().id());
     }
 
     /** Evaluates one condition: on the encoded chunk where it can, and otherwise on batches of decoded rows. */
@@ -184,7 +184,7 @@ final class SplitReader {
             sizer.beginCall();
             int count = predicate.select(batch);
             sizer.endCall();
-            lastRowCount = rows.count();
+            lastRowCount = rows.getCount();
             load.getMask().retainAmong(rows, predicate.getRows(), count);
             return true;
         }

@@ -35,7 +35,7 @@ public record ChunkValues(Chunk chunk, @Nullable Dictionary dictionary, boolean 
 
     /** Returns the values of {@code rows} with the type of {@code scratch}, valid until that is reused. */
     public Vector read(Rows rows, ScratchVector scratch) {
-        int count = rows.count();
+        int count = rows.getCount();
         Buffer values = scratch.prepareValues(count);
         Buffer nulls = mayHaveNulls ? readNulls(rows, scratch.prepareNulls(count)) : null;
         Encoding encoding = chunk.getHeader().encoding();
@@ -71,8 +71,13 @@ public record ChunkValues(Chunk chunk, @Nullable Dictionary dictionary, boolean 
     }
 
     private void readIntegers(Rows rows, long target) {
-        int[] indexes = rows.indexes();
-        for (int index = 0, endIndex; index < rows.count(); index = endIndex) {
+        long[] words = rows.getWords();
+        if (words != null) {
+            compactIntegers(words, rows.getStartRow(), rows.getEndRow(), target);
+            return;
+        }
+        int[] indexes = rows.getIndexes();
+        for (int index = 0, endIndex; index < rows.getCount(); index = endIndex) {
             Block block = chunk.findBlock(rows.getRow(index));
             if (indexes == null) {
                 endIndex = rows.findEndIndex(index, block.endRow());
@@ -81,9 +86,22 @@ public record ChunkValues(Chunk chunk, @Nullable Dictionary dictionary, boolean 
                 long width = block.getWidth();
                 long origin = block.getIntegersAddress() - ((width * block.firstRow()) >>> 3);
                 endIndex = PackedBits.gather(
-                        origin, width, getBase(block), indexes, index, rows.count(), block.endRow(), target);
+                        origin, width, getBase(block), indexes, index, rows.getCount(), block.endRow(), target);
                 applyStep(block, target + 8L * index, endIndex - index);
             }
+        }
+    }
+
+    private void compactIntegers(long[] words, int firstRow, int endRow, long target) {
+        for (int row = firstRow; row < endRow; ) {
+            Block block = chunk.findBlock(row);
+            int width = block.getWidth();
+            long source = block.getIntegersAddress() + PackedBits.getByteCount(width, row - block.firstRow());
+            int endWord = Math.ceilDiv(Math.min(endRow, block.endRow()), Long.SIZE);
+            int count = PackedBits.compact(source, width, getBase(block), words, row / Long.SIZE, endWord, target);
+            applyStep(block, target, count);
+            target += 8L * count;
+            row = block.endRow();
         }
     }
 
@@ -98,8 +116,8 @@ public record ChunkValues(Chunk chunk, @Nullable Dictionary dictionary, boolean 
     }
 
     private Buffer readNulls(Rows rows, Buffer flags) {
-        int[] indexes = rows.indexes();
-        for (int index = 0, endIndex; index < rows.count(); index = endIndex) {
+        int[] indexes = rows.getIndexes();
+        for (int index = 0, endIndex; index < rows.getCount(); index = endIndex) {
             Block block = chunk.findBlock(rows.getRow(index));
             endIndex = rows.findEndIndex(index, block.endRow());
             long origin = block.getContent().address() - block.firstRow() / Byte.SIZE;
@@ -122,8 +140,8 @@ public record ChunkValues(Chunk chunk, @Nullable Dictionary dictionary, boolean 
     }
 
     private void readWordPairs(Rows rows, Buffer target) {
-        int[] indexes = rows.indexes();
-        for (int index = 0, endIndex; index < rows.count(); index = endIndex) {
+        int[] indexes = rows.getIndexes();
+        for (int index = 0, endIndex; index < rows.getCount(); index = endIndex) {
             Block block = chunk.findBlock(rows.getRow(index));
             endIndex = rows.findEndIndex(index, block.endRow());
             Buffer pairs = chunk.getWordPairs(block);

@@ -12,11 +12,14 @@ import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Kernels on unsigned integers of {@code width} bits each, lowest first. The SIMD kernels move the bytes of each integer into
- * a lane and then shift it, so they read and write whole registers, into the padding of the buffers.
+ * a lane and then shift it, so they read and write whole registers, into the padding of the buffers. Each
+ * repeats those steps, because a vector that crosses a call which is not inlined is allocated on the heap.
  */
 final class PackedBits {
     private static final MemorySegment MEMORY = NativeMemory.ALL;
@@ -43,6 +46,11 @@ final class PackedBits {
     }
 
     private PackedBits() {}
+
+    /** Returns whether {@link #compact} beats {@link #gather}. A CPU with narrow registers has no instruction for it. */
+    static boolean isCompactionFaster(int selectedCount, int rowCount) {
+        return INTS.length() >= Byte.SIZE && (long) selectedCount * INTS.length() >= rowCount;
+    }
 
     /** Returns the smallest supported width that holds the unsigned {@code maximum}. */
     static int getWidth(long maximum) {
@@ -88,6 +96,20 @@ final class PackedBits {
     }
 
     /**
+     * Writes {@code base} plus each integer that {@code mask} selects, as longs, and returns their number. The integers start at
+     * {@code firstWord} of the mask.
+     */
+    static int compact(long source, int width, long base, long[] mask, int firstWord, int endWord, long target) {
+        long origin = source - 8L * width * firstWord;
+        if (width > MAX_INT_WIDTH) {
+            return compactLongs(origin, width, base, mask, firstWord, endWord, target);
+        }
+        int count = compactInts(origin, width, mask, firstWord, endWord, target);
+        widenInts(target, count, base);
+        return count;
+    }
+
+    /**
      * Clears the bit of each integer that is not from {@code low} to {@code low + span}, or that is if {@code negated}. The
      * integers start at {@code firstWord} of {@code mask}.
      */
@@ -99,6 +121,63 @@ final class PackedBits {
             retainInts(origin, width, (int) low, (int) span, inversion, mask, firstWord, endWord);
         } else {
             retainLongs(origin, width, low, span, inversion, mask, firstWord, endWord);
+        }
+    }
+
+    private static int compactInts(long origin, int width, long[] mask, int firstWord, int endWord, long target) {
+        ByteVector byteIndexes = ByteVector.fromArray(BYTES, INT_BYTE_INDEXES[width], 0);
+        IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS[width], 0);
+        int valueMask = (int) getValueMask(width);
+        int count = 0;
+        for (int word = firstWord; word < endWord; word++) {
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                long bits = (mask[word] >>> lane) & getValueMask(INTS.length());
+                long address = origin + 8L * width * word + ((lane * width) >>> 3);
+                byteIndexes
+                        .selectFrom(ByteVector.fromMemorySegment(BYTES, MEMORY, address, LITTLE_ENDIAN))
+                        .reinterpretAsInts()
+                        .lanewise(LSHR, shifts)
+                        .and(valueMask)
+                        .compress(VectorMask.fromLong(INTS, bits))
+                        .intoMemorySegment(MEMORY, target + 4L * count, LITTLE_ENDIAN);
+                count += Long.bitCount(bits);
+            }
+        }
+        return count;
+    }
+
+    private static int compactLongs(
+            long origin, int width, long base, long[] mask, int firstWord, int endWord, long target) {
+        ByteVector byteIndexes = ByteVector.fromArray(BYTES, LONG_BYTE_INDEXES[width], 0);
+        LongVector shifts = LongVector.fromArray(LONGS, LONG_SHIFTS[width], 0);
+        long valueMask = getValueMask(width);
+        int count = 0;
+        for (int word = firstWord; word < endWord; word++) {
+            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
+                long bits = (mask[word] >>> lane) & getValueMask(LONGS.length());
+                long address = origin + 8L * width * word + ((lane * width) >>> 3);
+                byteIndexes
+                        .selectFrom(ByteVector.fromMemorySegment(BYTES, MEMORY, address, LITTLE_ENDIAN))
+                        .reinterpretAsLongs()
+                        .lanewise(LSHR, shifts)
+                        .lanewise(LSHR, (lane * width) & 7)
+                        .and(valueMask)
+                        .add(base)
+                        .compress(VectorMask.fromLong(LONGS, bits))
+                        .intoMemorySegment(MEMORY, target + 8L * count, LITTLE_ENDIAN);
+                count += Long.bitCount(bits);
+            }
+        }
+        return count;
+    }
+
+    /** Replaces ints by longs, from the last register to the first. */
+    private static void widenInts(long address, int count, long base) {
+        for (int index = (count - 1) & -LONGS.length(); index >= 0; index -= LONGS.length()) {
+            IntVector ints = IntVector.fromMemorySegment(INTS, MEMORY, address + 4L * index, LITTLE_ENDIAN);
+            ((LongVector) ints.convert(VectorOperators.I2L, 0))
+                    .add(base)
+                    .intoMemorySegment(MEMORY, address + 8L * index, LITTLE_ENDIAN);
         }
     }
 

@@ -48,18 +48,26 @@ public final class RowMask {
         if (isDense) {
             return Rows.ofRange(firstRow, Math.min(maxCount, rowCount - firstRow));
         }
-        int count = listBits(words, firstRow, Math.ceilDiv(rowCount, Long.SIZE), maxCount, indexes);
-        return count == 0 ? null : Rows.ofIndexes(indexes, count);
+        boolean takesWords = PackedBits.isCompactionFaster(countRows(), rowCount)
+                && firstRow % Long.SIZE == 0
+                && maxCount >= Long.SIZE;
+        return takesWords
+                ? Rows.takeWords(words, rowCount, firstRow, maxCount, indexes)
+                : Rows.takeBits(words, rowCount, firstRow, maxCount, indexes);
     }
 
     /** Removes {@code candidates}, a result of {@link #findRows}, except those at the first {@code count} of {@code retainedIndexes}. */
     public void retainAmong(Rows candidates, int[] retainedIndexes, int count) {
-        if (count < candidates.count()) {
-            removeRows(candidates.firstRow(), candidates.getEndRow());
+        if (count < candidates.getCount()) {
+            int[] rows = candidates.getIndexes();
+            int remainingCount = countRows() - candidates.getCount() + count;
+            removeRows(candidates.getStartRow(), candidates.getEndRow());
             for (int index = 0; index < count; index++) {
-                int row = candidates.getRow(retainedIndexes[index]);
+                int row =
+                        rows == null ? candidates.getStartRow() + retainedIndexes[index] : rows[retainedIndexes[index]];
                 words[row >>> 6] |= 1L << row;
             }
+            selectedCount = remainingCount;
         }
     }
 
@@ -110,18 +118,6 @@ public final class RowMask {
         int count = 0;
         for (int word = 0; word < wordCount; word++) {
             count += Long.bitCount(words[word]);
-        }
-        return count;
-    }
-
-    private static int listBits(long[] words, int firstRow, int wordCount, int maxCount, int[] rows) {
-        int count = 0;
-        long validBits = -1L << firstRow;
-        for (int word = firstRow >>> 6; word < wordCount && count < maxCount; word++) {
-            for (long bits = words[word] & validBits; bits != 0 && count < maxCount; bits &= bits - 1) {
-                rows[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            }
-            validBits = -1;
         }
         return count;
     }

@@ -159,7 +159,7 @@ final class ChunkTest {
                 rows != null;
                 rows = mask.findRows(rows.getEndRow(), indexes.length, indexes)) {
             Vector vector = decoder.read(rows, scratch);
-            IntStream.range(0, rows.count()).forEach(row -> values.add(JavaValues.get(vector, row)));
+            IntStream.range(0, rows.getCount()).forEach(row -> values.add(JavaValues.get(vector, row)));
         }
         return values;
     }
