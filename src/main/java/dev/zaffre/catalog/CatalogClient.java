@@ -111,14 +111,14 @@ public final class CatalogClient {
         return voters.listCandidates();
     }
 
-    /** Creates the first group of a cluster, unless the node has joined one that has commits. */
-    public CompletableFuture<?> foundCluster(long clusterId, List<Member> firstVoters, CatalogVersion version) {
+    /** Announces the first group of a cluster, unless the node has joined one that has commits. */
+    public CompletableFuture<?> foundCluster(VoterGroup first) {
         return CompletableFuture.runAsync(
                 () -> {
                     VoterGroup group = node.findGroup();
-                    if (group == null || (group.id().isProvisional() && version.generation() > 0)) {
-                        node.announceGroup(VoterGroup.createFirst(
-                                clusterId, environment.getRandom().nextLong(), firstVoters, version));
+                    if (group == null
+                            || (group.id().isProvisional() && !first.id().isProvisional())) {
+                        node.announceGroup(first);
                     }
                 },
                 environment);

@@ -6,6 +6,7 @@ import dev.zaffre.common.NodeSettings;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -117,7 +118,11 @@ public final class CatalogService implements AutoCloseable {
 
         @Override
         public void writeGroup(StoredGroup stored) throws IOException {
-            file.writeGroup(stored);
+            try {
+                file.writeGroup(stored);
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
         }
 
         private static void runTask(Runnable task) {

@@ -58,6 +58,7 @@ public final class Coordinator implements Node {
         transport = new Transport(options, metrics);
         host = new TaskHost(options, transport, rootPool, threadCount, metrics);
         storage = new CoordinatorStorage(options, transport, minimumWorkerCount);
+        storage.registerMetrics(metrics);
         membership = new Membership(transport, configuration, metrics, storage::isDrained);
         lookups = new LookupCatalog(transport, configuration);
         DistributedEngine engine =

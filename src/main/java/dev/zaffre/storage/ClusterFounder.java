@@ -111,11 +111,12 @@ final class ClusterFounder {
                 .max(Comparator.comparingLong(Format3Catalog::generation));
         if (newest.isPresent()) {
             if (isForced || hasEnoughCatalogs(newest.get(), nodes, workerIds)) {
-                migrateCatalog(newest.get());
+                migrateCatalog(newest.get(), isForced);
             }
         } else if (listWorkersWithClusterId().isEmpty()
                 && (isForced || hasWaitedForNodes(peerCalls, workerIds.size()))) {
-            client.foundCluster(ThreadLocalRandom.current().nextLong(), selectVoters(), CatalogVersion.EMPTY)
+            long clusterId = ThreadLocalRandom.current().nextLong();
+            client.foundCluster(VoterGroup.createFirst(clusterId, clusterId, selectVoters(), CatalogVersion.EMPTY))
                     .join();
         }
     }
@@ -160,7 +161,7 @@ final class ClusterFounder {
                 || (hasElapsed(GRACE_PERIOD) && 2 * catalogCount > expectedIds.size());
     }
 
-    private void migrateCatalog(Format3Catalog legacy) {
+    private void migrateCatalog(Format3Catalog legacy, boolean isForced) {
         CatalogState state = legacy.toState();
         List<Member> voters = selectVoters();
         try {
@@ -174,10 +175,11 @@ final class ClusterFounder {
             blocker = "it cannot migrate stored format 3 yet: " + e.getMessage();
             return;
         }
-        client.foundCluster(
-                        legacy.clusterId(),
-                        voters,
-                        new CatalogVersion(1, CatalogRoot.of(state).encode()))
+        CatalogVersion version = new CatalogVersion(1, CatalogRoot.of(state).encode());
+        long historyId = ThreadLocalRandom.current().nextLong();
+        VoterGroup first = VoterGroup.createFirst(legacy.clusterId(), historyId, voters, version);
+        // The first era stands for the complete history of format 3; see CatalogFile.writeGroup.
+        client.foundCluster(isForced ? first.createNextEra(historyId, voters, version) : first)
                 .join();
     }
 

@@ -1,7 +1,9 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.catalog.CatalogNode;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.TableAdministration.TableList;
@@ -92,6 +94,20 @@ public final class CoordinatorStorage implements AutoCloseable {
     /** Returns whether new queries should avoid the worker, because it stops when the earlier ones have ended. */
     public boolean isDrained(String workerId) {
         return pins.getCurrent().getState().drainedWorkerIds().contains(workerId);
+    }
+
+    public void registerMetrics(Metrics metrics) {
+        CatalogNode node = catalog.getNode();
+        metrics.registerGauge(
+                "zaffre_catalog_lease", "1 while this coordinator may plan statements.", () -> hasLease() ? 1 : 0);
+        metrics.registerGauge(
+                "zaffre_catalog_voters",
+                "Voters of the catalog.",
+                () -> node.listVoterIds().size());
+        metrics.registerGauge(
+                "zaffre_catalog_responsive_voters",
+                "Voters that respond to this coordinator.",
+                () -> node.listVoterIds().stream().filter(node::isResponsive).count());
     }
 
     /** Call it before the transport starts. */

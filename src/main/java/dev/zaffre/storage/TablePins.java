@@ -26,7 +26,10 @@ final class TablePins {
     @GuardedBy("this")
     private final SequencedMap<TableSnapshot, Long> startNanosBySnapshot = new LinkedHashMap<>();
 
-    /** {@code retirementListener} runs when the current tables change, and when earlier ones lose their last pin. */
+    /**
+     * {@code retirementListener} runs when the placement changes, and when a set with another one loses its last pin. Appends
+     * keep the placement, so the files that they replace wait for the periodic reports.
+     */
     TablePins(Runnable retirementListener) {
 
         this.retirementListener = retirementListener;
@@ -39,8 +42,10 @@ final class TablePins {
     void setCurrent(TableSet tables) {
         TableSet previous = current;
         current = tables;
-        countPlacementChange(previous, tables);
-        retirementListener.run();
+        if (hasOtherPlacement(previous)) {
+            changeCount.incrementAndGet();
+            retirementListener.run();
+        }
     }
 
     /** Returns a number that increases after a set with another placement becomes current or is proposed. */
@@ -54,7 +59,9 @@ final class TablePins {
         if (proposed == null) {
             return pin(current);
         }
-        countPlacementChange(current, proposed);
+        if (hasOtherPlacement(proposed)) {
+            changeCount.incrementAndGet();
+        }
         return pin(proposed);
     }
 
@@ -112,10 +119,8 @@ final class TablePins {
                 .sum();
     }
 
-    private void countPlacementChange(TableSet previous, TableSet next) {
-        if (next.getPlacementVersion() != previous.getPlacementVersion()) {
-            changeCount.incrementAndGet();
-        }
+    private boolean hasOtherPlacement(TableSet tables) {
+        return tables.getPlacementVersion() != current.getPlacementVersion();
     }
 
     private synchronized TableSet pin(TableSet tables) {
@@ -123,9 +128,9 @@ final class TablePins {
         return tables;
     }
 
-    /** Returns whether that was the last use of an earlier set. */
+    /** Returns whether that was the last use of a set with another placement. */
     private synchronized boolean decrementPinCount(TableSet tables) {
         return pinCounts.computeIfPresent(tables, (_, count) -> count == 1 ? null : count - 1) == null
-                && !tables.equals(current);
+                && hasOtherPlacement(tables);
     }
 }

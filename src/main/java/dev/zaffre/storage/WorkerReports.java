@@ -50,9 +50,8 @@ final class WorkerReports {
         transport.registerHandler(StorageMessages.REPORT, (connection, report, _) -> {
             requireSameCluster(connection, report);
             // On the event loop, so that the reports of one worker apply in order.
-            holdings.addReport(connection, report);
-            return CompletableFuture.supplyAsync(
-                    () -> Response.of(answerReport(connection.getPeer().nodeId(), report)), executor);
+            Holdings.Worker worker = holdings.addReport(connection, report);
+            return CompletableFuture.supplyAsync(() -> Response.of(answerReport(worker)), executor);
         });
     }
 
@@ -73,7 +72,9 @@ final class WorkerReports {
         }
     }
 
-    private Instructions answerReport(String workerId, Report report) {
+    private Instructions answerReport(Holdings.Worker worker) {
+        String workerId = worker.id();
+        Report report = worker.report();
         Horizon horizon = catalog.findHorizon();
         boolean hasTables = catalog.hasTables();
         TableSet tables = pins.getCurrent();
@@ -81,7 +82,7 @@ final class WorkerReports {
         boolean isVoter = catalog.getNode().listVoterIds().contains(workerId);
         Set<String> blobIds =
                 isVoter || !report.blobIds().isEmpty() ? tables.getState().listBlobIds() : Set.of();
-        Set<Long> fileIds = Sets.union(report.heldFileIds(), report.damagedFileIds());
+        Set<Long> fileIds = Sets.union(worker.heldFileIds(), report.damagedFileIds());
         return new Instructions(
                 hasTables,
                 tables.getState().drainedWorkerIds().contains(workerId) ? pins.countPinsThatMayUse(workerId) : 1,

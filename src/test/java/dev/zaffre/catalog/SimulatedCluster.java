@@ -45,8 +45,8 @@ final class SimulatedCluster {
         listMachines().forEach(Machine::start);
         runFor(Duration.ofSeconds(1));
         CatalogClient founder = getMachine("coordinator-0").getClient();
-        var _ = founder.foundCluster(
-                1, VoterSelector.selectVoters(founder.listVoterCandidates()), CatalogVersion.EMPTY);
+        var _ = founder.foundCluster(VoterGroup.createFirst(
+                1, 1, VoterSelector.selectVoters(founder.listVoterCandidates()), CatalogVersion.EMPTY));
         runFor(Duration.ofSeconds(3));
     }
 

@@ -5,7 +5,9 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
@@ -14,11 +16,15 @@ import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -287,6 +293,56 @@ class ReplicationTest {
         cluster.importTables(3, 2);
         cluster.startNodes(3);
         assertThat(cluster.readTable("t")).isEqualTo(createRows(1_000));
+    }
+
+    @Test
+    void concurrentChangesOnTwoCoordinatorsAllTakeEffect() {
+        cluster.startNodes(3);
+        CoordinatorStorage other = cluster.addCoordinator("coordinator-1");
+        Source source = new Source(writeTable(root.resolve("source"), 0).toString(), false, 0);
+
+        List<CompletableFuture<TableList>> changes = IntStream.range(0, 6)
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> cluster.changeTable(
+                                "coordinator-" + index % 2, new TableChange(Action.ADD, "u" + index, source)),
+                        BlockingTasks::start))
+                .toList();
+
+        Futures.whenAllEnd(changes).join();
+        assertThat(listTableNames(other))
+                .hasSize(7)
+                .isEqualTo(listTableNames(cluster.getWriter()))
+                .allSatisfy(name -> assertThat(cluster.readTable(name)).isEqualTo(createRows(0)));
+    }
+
+    @Test
+    void aRecoveryWithoutTheOnlyCurrentVoterDeletesNoFileOfTheLostChange() throws IOException {
+        List<String> restoredIds = List.of(WRITER, "worker-0", "worker-1");
+        for (String id : restoredIds) {
+            cluster.copyDisk(id, "old-" + id);
+        }
+        cluster.startNodes(3);
+        List<Path> earlierFiles = cluster.listFiles("worker-2", ".index");
+        changeTable(Action.ADD, "lost", 1_000);
+        List<Path> lostFiles = new ArrayList<>(cluster.listFiles("worker-2", ".index"));
+        lostFiles.removeAll(earlierFiles);
+        cluster.close();
+        for (String id : restoredIds) {
+            cluster.eraseDisk(id);
+            cluster.copyDisk("old-" + id, id);
+        }
+        CoordinatorStorage coordinator = cluster.startCoordinator(WRITER);
+        WORKERS.subList(0, 2).forEach(cluster::startWorker);
+        assertFails(coordinator::pinTables, ErrorCode.BUSY, "zaffre cluster recover");
+
+        assertThat(cluster.call(WRITER, CatalogAdministration.RECOVER_CLUSTER, Empty.INSTANCE))
+                .isEqualTo(new CatalogAdministration.Recovery(true, restoredIds));
+
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+        restartWorker("worker-2");
+        cluster.changeTable(WRITER, new TableChange(Action.DROP, "t", null));
+        waitUntil("the dropped table is deleted", () -> earlierFiles.stream().noneMatch(Files::exists));
+        assertThat(cluster.listFiles("worker-2", ".index")).isNotEmpty().isEqualTo(lostFiles);
     }
 
     @Test

@@ -146,7 +146,8 @@ final class StorageCluster implements AutoCloseable {
                 .connect(coordinators.get(WRITER).transport().getAddress())
                 .call(
                         StorageMessages.REPORT,
-                        new StorageMessages.Report(transport.getAddress(), "", null, Set.of(), Set.of(), Set.of()),
+                        new StorageMessages.Report(
+                                transport.getAddress(), "", null, Set.of(), Set.of(), Set.of(), Set.of()),
                         Duration.ofSeconds(30))
                 .join();
         return transport;

@@ -3,6 +3,7 @@ package dev.zaffre.storage;
 import static dev.zaffre.storage.StorageCluster.WRITER;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Call;
@@ -15,23 +16,27 @@ import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UpgradeTest {
+    private static final String FIXTURE =
+            Path.of("src/test/resources/stored-format-3").toAbsolutePath().toString();
     private static final Call ID_ABOVE_MAXIMUM = new Call(
             ScalarFunction.GREATER_THAN,
             List.of(new ColumnReference(0, Type.BIGINT), Literal.of(Type.BIGINT, 2L)),
             Type.BOOLEAN);
 
-    @ParameterizedTest
-    @ValueSource(strings = {"stored-format-3"})
-    void aStoredTableIsReadAndPrunedBeforeAndAfterAChange(String fixtureName, @TempDir Path root) throws IOException {
+    @Test
+    void aStoredTableIsReadAndPrunedBeforeAndAfterAChange(@TempDir Path root) throws IOException {
         try (StorageCluster cluster = new StorageCluster(root)) {
-            startFromFixture(cluster, fixtureName);
+            cluster.copyDisk(FIXTURE, "worker-0");
+            cluster.startNodes(1);
             assertItemsAreReadAndPruned(cluster);
 
             DuckDb.writeParquet(cluster.getDataDirectory().resolve("a.parquet"), "SELECT 1 AS x");
@@ -44,16 +49,42 @@ class UpgradeTest {
         }
     }
 
-    private static void startFromFixture(StorageCluster cluster, String fixtureName) throws IOException {
-        cluster.copyDisk(
-                Path.of("src/test/resources", fixtureName).toAbsolutePath().toString(), "worker-0");
-        cluster.startNodes(1);
-        waitUntil("the manifest has statistics", () -> {
-            try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
-                return snapshot.listSplits(StorageCluster.createScan(snapshot, "items", ID_ABOVE_MAXIMUM))
-                        .isEmpty();
+    /** A node that still has format 3 either missed an interrupted migration, or was restored from a backup. */
+    @ParameterizedTest
+    @CsvSource({"coordinator-0, false", "worker-0, false", "coordinator-0, true", "worker-0, true"})
+    void aMigrationThatReachedOnlyOneNodeContinues(String unmigratedId, boolean isOffline, @TempDir Path root)
+            throws IOException {
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            cluster.setSetting("storage.compaction_interval", "1h");
+            cluster.copyDisk(FIXTURE, WRITER);
+            cluster.copyDisk(FIXTURE, "worker-0");
+            cluster.startNodes(1);
+            cluster.close();
+            cluster.eraseDisk(unmigratedId);
+            cluster.copyDisk(FIXTURE, unmigratedId);
+
+            if (isOffline) {
+                Files.createDirectories(cluster.getDataDirectory());
+                cluster.importTables(1, 1);
             }
-        });
+            cluster.startNodes(1);
+
+            assertItemsAreReadAndPruned(cluster);
+        }
+    }
+
+    @Test
+    void theMigrationWaitsForTheWorkersOfTheCatalog(@TempDir Path root) throws IOException {
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            cluster.copyDisk(FIXTURE, WRITER);
+
+            CoordinatorStorage coordinator = cluster.startCoordinator(WRITER);
+
+            waitUntil(
+                    "the refusal names the worker",
+                    () -> catchThrowable(coordinator::pinTables).getMessage().contains("Start [worker-0]"));
+            assertThat(coordinator.hasLease()).isFalse();
+        }
     }
 
     private static void assertItemsAreReadAndPruned(StorageCluster cluster) {

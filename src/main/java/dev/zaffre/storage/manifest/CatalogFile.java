@@ -5,6 +5,7 @@ import dev.zaffre.catalog.StoredGroup;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,13 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
 
     @Override
     public void writeGroup(StoredGroup stored) throws IOException {
+        // The first era has every confirmed change of format 3, so it continues that history.
+        if (stored.group().id().era() == 1 && isFormat3()) {
+            GarbageCollector.ofDataFiles(directory)
+                    .recordHistory(stored.group().id().historyId(), Set.of());
+            GarbageCollector.ofBlobs(directory)
+                    .recordHistory(stored.group().id().historyId(), Set.of());
+        }
         directory.writeBytes(StorageDirectory.CATALOG_NAME, MetadataCodec.encode(stored));
     }
 

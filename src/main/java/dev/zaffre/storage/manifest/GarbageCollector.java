@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +48,9 @@ public final class GarbageCollector<T> {
     @GuardedBy("this")
     private final Set<T> idsStoredInRound = new HashSet<>();
 
-    @GuardedBy("this")
-    private @Nullable History history;
-
     private GarbageCollector(StorageDirectory directory, String historyFileName) {
         this.directory = directory;
         this.historyFileName = historyFileName;
-        history = directory.readRecord(historyFileName, History.class);
     }
 
     public static GarbageCollector<Long> ofDataFiles(StorageDirectory directory) {
@@ -97,6 +92,7 @@ public final class GarbageCollector<T> {
     public synchronized Set<String> recordHistory(long historyId, Set<T> unreferencedIds) throws IOException {
         Set<String> retainedIds =
                 unreferencedIds.stream().map(Object::toString).collect(Collectors.toCollection(HashSet::new));
+        History history = directory.readRecord(historyFileName, History.class);
         if (history != null && history.historyId() == historyId) {
             retainedIds.retainAll(history.retainedIds());
         } else if (!retainedIds.isEmpty()) {
@@ -105,7 +101,6 @@ public final class GarbageCollector<T> {
         History next = new History(historyId, retainedIds);
         if (!next.equals(history)) {
             directory.writeBytes(historyFileName, MetadataCodec.encode(next));
-            history = next;
         }
         return retainedIds;
     }

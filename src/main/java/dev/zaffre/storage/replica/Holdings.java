@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the connected workers have reported to one coordinator. Thread-safe. */
 public final class Holdings {
-    /** A worker, with its last report. */
-    public record Worker(String id, Connection connection, Report report) {
+    /** A worker, with its last report and a live view of the files that it holds. */
+    public record Worker(String id, Connection connection, Report report, Set<Long> heldFileIds) {
         public String rack() {
             return report.rack();
         }
@@ -40,6 +40,9 @@ public final class Holdings {
 
     @GuardedBy("this")
     private long lastAdditionNanos = startNanos;
+
+    /** Two connections have the same worker id while a restarted worker replaces its earlier process. */
+    private final Map<Connection, Set<Long>> fileIdsByConnection = new ConcurrentHashMap<>();
 
     private final AtomicLong changeCount = new AtomicLong();
     private final LongPredicate isReferenced;
@@ -94,13 +97,17 @@ public final class Holdings {
         return lastAdditionNanos;
     }
 
-    /** Replaces the worker's last report. Its holdings end when {@code connection} closes. */
-    public void addReport(Connection connection, Report report) {
-        Worker worker = new Worker(connection.getPeer().nodeId(), connection, report);
-        Worker previous = putWorker(worker);
-        if (previous == null || !previous.connection().equals(connection)) {
-            connection.addCloseListener(() -> removeConnection(worker.id(), connection));
+    /** Applies a worker's next report. Its holdings end when {@code connection} closes. */
+    public Worker addReport(Connection connection, Report report) {
+        String workerId = connection.getPeer().nodeId();
+        boolean isFirstReport = !fileIdsByConnection.containsKey(connection);
+        Set<Long> fileIds = fileIdsByConnection.computeIfAbsent(connection, _ -> ConcurrentHashMap.newKeySet());
+        Worker worker = new Worker(workerId, connection, report, fileIds);
+        putWorker(worker);
+        if (isFirstReport) {
+            connection.addCloseListener(() -> removeConnection(workerId, connection));
         }
+        return worker;
     }
 
     /** Returns whether the worker has been absent for longer than {@code delay}. */
@@ -109,20 +116,24 @@ public final class Holdings {
                 && System.nanoTime() - removalNanosByWorkerId.getOrDefault(workerId, startNanos) > delay.toNanos();
     }
 
-    private synchronized @Nullable Worker putWorker(Worker worker) {
+    private synchronized void putWorker(Worker worker) {
+        Report report = worker.report();
+        report.removedFileIds().forEach(worker.heldFileIds()::remove);
+        worker.heldFileIds().addAll(report.addedFileIds());
         Worker previous = workers.put(worker.id(), worker);
-
-        Set<Long> previousFileIds =
-                previous == null ? Set.of() : previous.report().heldFileIds();
-        updateHolders(worker.id(), previousFileIds, worker.report().heldFileIds());
-        return previous;
+        if (previous != null && previous.connection().equals(worker.connection())) {
+            updateHolders(worker.id(), report.removedFileIds(), report.addedFileIds());
+        } else {
+            updateHolders(worker.id(), previous == null ? Set.of() : previous.heldFileIds(), worker.heldFileIds());
+        }
     }
 
     private synchronized void removeConnection(String workerId, Connection connection) {
+        fileIdsByConnection.remove(connection);
         Worker worker = workers.get(workerId);
         if (worker != null && worker.connection().equals(connection)) {
             workers.remove(workerId);
-            updateHolders(workerId, worker.report().heldFileIds(), Set.of());
+            updateHolders(workerId, worker.heldFileIds(), Set.of());
             removalNanosByWorkerId.put(workerId, System.nanoTime());
         }
     }

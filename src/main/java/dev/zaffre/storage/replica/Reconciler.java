@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -53,7 +54,7 @@ public final class Reconciler {
     private final BlobStore blobs;
     private final GarbageCollector<Long> collector;
     private final FileStore files;
-    private final Reporter reporter = new Reporter(this::createReport);
+    private final Reporter reporter = new Reporter(() -> getFiles().listHeldFileIds(), this::createReport);
     private final Semaphore roundRequests = new Semaphore(0);
     private final CompletableFuture<Boolean> verified = new CompletableFuture<>();
     private final CompletableFuture<Boolean> sourceWaitExpired = new CompletableFuture<>();
@@ -139,14 +140,15 @@ public final class Reconciler {
         return queryCount;
     }
 
-    private Report createReport() {
+    private Report createReport(Set<Long> addedFileIds, Set<Long> removedFileIds) {
 
         return new Report(
                 transport.getAddress(),
                 catalog.getSelf().rack(),
                 catalog.findClusterId(),
                 blobs.listBlobIds(),
-                files.listHeldFileIds(),
+                addedFileIds,
+                removedFileIds,
                 files.listDamagedFileIds());
     }
 

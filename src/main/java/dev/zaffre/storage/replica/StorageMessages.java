@@ -43,6 +43,7 @@ public final class StorageMessages {
      * The state of a worker.
      *
      * @param clusterId absent until the worker has joined a cluster that has had a change
+     * @param addedFileIds the files that it holds and did not at its previous report on this connection
      * @param damagedFileIds files that occupy its disk but that it does not serve
      */
     public record Report(
@@ -50,7 +51,8 @@ public final class StorageMessages {
             String rack,
             @Nullable Long clusterId,
             Set<String> blobIds,
-            Set<Long> heldFileIds,
+            Set<Long> addedFileIds,
+            Set<Long> removedFileIds,
             Set<Long> damagedFileIds) {}
 
     /**
