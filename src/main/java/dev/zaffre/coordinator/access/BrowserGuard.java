@@ -5,15 +5,18 @@ import dev.zaffre.common.ZaffreException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
+import java.util.regex.Pattern;
 
 /**
  * Keeps other sites' pages in a local browser away from a coordinator that requires no token. A cross-site request has a
  * foreign Origin, and a request to a DNS name that was rebound to loopback has a foreign Host.
  */
 record BrowserGuard(String advertisedHost) {
+    private static final Pattern PORT = Pattern.compile(":\\d*$");
+
     void checkRequest(HttpHeaders headers) {
         String host = headers.get(HttpHeaderNames.HOST);
-        if (host != null && !isOwnName(host.replaceFirst(":\\d*$", ""))) {
+        if (host != null && !isOwnName(PORT.matcher(host).replaceFirst(""))) {
             throw createError("The Host header is '" + host + "', expected localhost or an IP address");
         }
         String origin = headers.get(HttpHeaderNames.ORIGIN);

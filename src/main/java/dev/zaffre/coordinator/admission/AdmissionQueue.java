@@ -1,13 +1,13 @@
 package dev.zaffre.coordinator.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.UsageLedger;
 import dev.zaffre.common.UsageLedger.Account;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +160,7 @@ public final class AdmissionQueue {
 
         private void notifyHolder() {
             if (permitTimeout != null) {
-                var _ = release.completeOnTimeout(null, permitTimeout.toNanos(), TimeUnit.NANOSECONDS);
+                Timeouts.runOnTimeout(release, permitTimeout, this::close);
             }
             grant.complete(null);
         }

@@ -35,6 +35,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -148,6 +149,7 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
         awaitResult(
                 submissions.submitQuery(user, channel.hashCode(), submission),
                 channel,
+                Runnable::run,
                 query -> awaitFirstPage(query, submission, version, channel),
                 failure -> channel.writeAndFlush(HttpResponses.createError(failure)));
     }
@@ -212,18 +214,25 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
         return new JsonPageEncoder(page, "", "");
     }
 
-    /**
-     * Runs one of the actions on the channel's event loop, which keeps the work off the thread that completes {@code
-     * future}. The future is cancelled if the client disconnects first.
-     */
+    /** Runs one of the actions on the channel's event loop, which keeps the work off the thread that completes {@code future}. */
     private static <T> void awaitResult(
             CompletableFuture<T> future,
             Channel channel,
             Consumer<T> successAction,
             Consumer<Throwable> failureAction) {
+        awaitResult(future, channel, channel.eventLoop(), successAction, failureAction);
+    }
+
+    /** The future is cancelled if the client disconnects first. */
+    private static <T> void awaitResult(
+            CompletableFuture<T> future,
+            Channel channel,
+            Executor executor,
+            Consumer<T> successAction,
+            Consumer<Throwable> failureAction) {
         ChannelFutureListener closeListener = _ -> future.cancel(false);
         channel.closeFuture().addListener(closeListener);
-        future.whenComplete((_, failure) -> channel.eventLoop().execute(() -> {
+        future.whenComplete((_, failure) -> executor.execute(() -> {
             channel.closeFuture().removeListener(closeListener);
             try {
                 if (failure == null) {

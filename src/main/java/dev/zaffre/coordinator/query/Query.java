@@ -5,6 +5,7 @@ import static dev.zaffre.common.UserText.truncateText;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +138,8 @@ public final class Query {
         PageRequest request = new PageRequest(offset, limit, acknowledge);
         CompletableFuture<Page> page = result.awaitPage(retainsRows ? request : new PageRequest(offset, limit, offset));
         waitingFetchCount.incrementAndGet();
-        page.orTimeout(wait.toNanos(), TimeUnit.NANOSECONDS).whenComplete((_, _) -> {
+        Timeouts.runOnTimeout(page, wait, () -> page.completeExceptionally(new TimeoutException()));
+        page.whenComplete((_, _) -> {
             recordActivity();
             waitingFetchCount.decrementAndGet();
         });

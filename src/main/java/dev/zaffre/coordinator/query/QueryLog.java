@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.query;
 
 import static dev.zaffre.common.UserText.quoteText;
 
+import com.google.common.base.CharMatcher;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
@@ -13,6 +14,7 @@ import org.slf4j.LoggerFactory;
 final class QueryLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryLog.class);
     private static final int MAX_TEXT_LENGTH = 300;
+    private static final CharMatcher WHITE_SPACE = CharMatcher.whitespace();
 
     private QueryLog() {}
 
@@ -33,7 +35,7 @@ final class QueryLog {
         if (failure != null) {
             line.append(" error=" + failure.getCode() + " message=" + quoteText(failure.getMessage(), MAX_TEXT_LENGTH));
         }
-        line.append(" sql=" + quoteText(sql.strip().replaceAll("\\s+", " "), MAX_TEXT_LENGTH));
+        line.append(" sql=" + quoteText(WHITE_SPACE.trimAndCollapseFrom(sql, ' '), MAX_TEXT_LENGTH));
         LOGGER.atInfo()
                 .setCause(failure != null && failure.getCode() == ErrorCode.INTERNAL_ERROR ? failure : null)
                 .log("{}", line);

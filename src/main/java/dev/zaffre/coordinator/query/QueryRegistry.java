@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.query;
 
+import com.sun.management.ThreadMXBean;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
@@ -19,6 +20,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
 import dev.zaffre.sql.SqlStatement;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +46,8 @@ public final class QueryRegistry implements AutoCloseable {
     private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
     /** A frame typically has half the bytes of its rows. */
     private static final double ENCODED_SIZE_RATIO = 0.5;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private record DeletedQuery(User owner, QueryStatus status) {}
 
@@ -242,6 +246,7 @@ public final class QueryRegistry implements AutoCloseable {
     /** Plans the query and acquires all its resources, or none. */
     private Query admitQuery(Submission submission) {
         QueryOwner owner = submission.resourceOwner();
+        long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
         PreparedQuery execution = engine.prepare(submission.statement(), owner);
         List<Runnable> rollbackActions = new ArrayList<>(List.of(execution::cancel));
         try {
@@ -254,8 +259,11 @@ public final class QueryRegistry implements AutoCloseable {
             rollbackActions.add(openQuery::close);
             concurrencyLimits.checkCapacity(owner);
             execution.checkCapacity();
+            long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes;
             Reservation heap = quotas.reserveHeap(
-                    owner, workload.interactive(), ExecutionHandle.estimateHeapBytes(submission.statement(), plan));
+                    owner,
+                    workload.interactive(),
+                    ExecutionHandle.estimateHeapBytes(submission.statement(), plan, allocatedBytes));
             rollbackActions.add(heap::close);
             long expectedBytes = (long) (ENCODED_SIZE_RATIO * plan.estimatedRowCount() * plan.estimatedRowSize());
             SpooledResult result = spool.admitResult(

@@ -22,6 +22,7 @@ import dev.zaffre.sql.parser.ParameterType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 /** Types the expressions of one Calcite node. Subqueries become joins on top of the node's inputs. */
 final class ExpressionBinder {
     private static final Pattern QUANTIFIED_COMPARISON = Pattern.compile("([<=>]+) (some|all)");
+    private static final Set<String> ADDITIVE_OPERATORS = Set.of("+", "-");
+    private static final Set<String> FIELD_FUNCTIONS = Set.of("extract", "date_part");
 
     private final BindContext context;
     private final List<ColumnReference> fields;
@@ -132,10 +135,12 @@ final class ExpressionBinder {
             List<List<Expression>> rows = operands.stream().map(this::bindRow).toList();
             return () -> compareRows(name, rows);
         }
-        if (operands.size() == 2 && name.matches("[+-]") && operands.stream().anyMatch(ExpressionBinder::isInterval)) {
+        if (operands.size() == 2
+                && ADDITIVE_OPERATORS.contains(name)
+                && operands.stream().anyMatch(ExpressionBinder::isInterval)) {
             return prepareIntervalArithmetic(name, operands);
         }
-        if (name.matches("extract|date_part") && operands.size() == 2 && isDifference(operands.getLast())) {
+        if (FIELD_FUNCTIONS.contains(name) && operands.size() == 2 && isDifference(operands.getLast())) {
             return prepareFieldOfDifference(name, operands);
         }
         boolean comparesDurations = (Operators.isComparison(name) || name.contains("between"))
@@ -252,7 +257,7 @@ final class ExpressionBinder {
             case Operation.Named named
             when named.name().equals("*") -> operands.stream().anyMatch(ExpressionBinder::isInterval);
             case Operation.Named named ->
-                named.name().matches("[+-]") && operands.stream().allMatch(ExpressionBinder::isInterval);
+                ADDITIVE_OPERATORS.contains(named.name()) && operands.stream().allMatch(ExpressionBinder::isInterval);
             case null, default -> false;
         };
     }

@@ -105,7 +105,7 @@ public final class Lexer {
             offset++;
             return new Token(Token.Kind.SYMBOL, ",", start);
         }
-        offset += LONG_SYMBOLS.stream().anyMatch(symbol -> sql.startsWith(symbol, offset)) ? 2 : 1;
+        offset += LONG_SYMBOLS.contains("" + first + peek(1)) ? 2 : 1;
         return new Token(Token.Kind.SYMBOL, getWord(start), start);
     }
 

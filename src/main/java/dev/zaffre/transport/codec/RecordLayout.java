@@ -2,14 +2,18 @@ package dev.zaffre.transport.codec;
 
 import com.google.common.base.Defaults;
 import java.io.IOException;
+import java.lang.invoke.LambdaMetafactory;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +26,10 @@ final class RecordLayout {
             Map.of(List.class, List.of(), Set.class, Set.of(), Map.class, Map.of());
 
     private record Component(
-            Field field, ValueCodec codec, @Nullable Object defaultValue, boolean isIgnorable) {}
+            Function<Object, @Nullable Object> accessor,
+            ValueCodec codec,
+            @Nullable Object defaultValue,
+            boolean isIgnorable) {}
 
     private final Constructor<?> constructor;
     private final List<Component> components = new ArrayList<>();
@@ -35,19 +42,18 @@ final class RecordLayout {
         constructor.setAccessible(true);
     }
 
-    void addComponent(RecordComponent component, ValueCodec codec) throws NoSuchFieldException {
-        Field field = component.getDeclaringRecord().getDeclaredField(component.getName());
-        field.setAccessible(true);
+    void addComponent(RecordComponent component, ValueCodec codec) throws ReflectiveOperationException {
         Class<?> type = component.getType();
         Object defaultValue = type.isPrimitive() ? Defaults.defaultValue(type) : EMPTY_COLLECTIONS.get(type);
-        components.add(new Component(field, codec, defaultValue, component.isAnnotationPresent(Ignorable.class)));
+        components.add(new Component(
+                createAccessor(component), codec, defaultValue, component.isAnnotationPresent(Ignorable.class)));
     }
 
     void writeRecord(WireOutput output, Object value) throws IOException, ReflectiveOperationException {
         int startOffset = output.beginBlock();
         output.writeLong(countRequiredComponents(value));
         for (Component component : components) {
-            component.codec().writeNullable(output, component.field().get(value));
+            component.codec().writeNullable(output, component.accessor().apply(value));
         }
         output.endBlock(startOffset);
     }
@@ -68,12 +74,34 @@ final class RecordLayout {
         return constructor.newInstance(values);
     }
 
-    private int countRequiredComponents(Object value) throws IllegalAccessException {
+    /** A generated lambda costs one call, where a reflective read passes through several method handles. */
+    @SuppressWarnings("unchecked")
+    private static Function<Object, @Nullable Object> createAccessor(RecordComponent component)
+            throws ReflectiveOperationException {
+        MethodHandles.Lookup lookup =
+                MethodHandles.privateLookupIn(component.getDeclaringRecord(), MethodHandles.lookup());
+        MethodHandle accessor = lookup.unreflect(component.getAccessor());
+        try {
+            return (Function<Object, @Nullable Object>) LambdaMetafactory.metafactory(
+                            lookup,
+                            "apply",
+                            MethodType.methodType(Function.class),
+                            accessor.type().generic(),
+                            accessor,
+                            accessor.type().wrap())
+                    .getTarget()
+                    .invoke();
+        } catch (Throwable e) {
+            throw new ReflectiveOperationException(e);
+        }
+    }
+
+    private int countRequiredComponents(Object value) {
         for (int count = components.size(); count > 0; count--) {
             Component component = components.get(count - 1);
             if (!component.isIgnorable()
                     && !Objects.equals(
-                            component.defaultValue(), component.field().get(value))) {
+                            component.defaultValue(), component.accessor().apply(value))) {
                 return count;
             }
         }
