@@ -89,10 +89,11 @@ public final class ControlMessages {
      *
      * @param memoryPressure asks for as few tasks as possible
      * @param stopping asks for no work that another worker could do
+ * @param scanLatencyNanos the moving mean of the time that its scans of interactive queries in a tree take
      */
     public record Heartbeat(
-            boolean memoryPressure, boolean stopping, long taskCount, long memoryBytes, ScanTimes scans) {
-        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, ScanTimes.NONE);
+            boolean memoryPressure, boolean stopping, long taskCount, long memoryBytes, long scanLatencyNanos) {
+        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, 0);
 
         /** Returns whether the coordinator would place work differently than after {@code previous}. */
         public boolean changesPlacement(Heartbeat previous) {

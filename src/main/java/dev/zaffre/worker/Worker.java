@@ -65,7 +65,7 @@ public final class Worker implements Node {
                 shutdown.isStopping(),
                 host.getMemoryArbiter().getTaskCount(),
                 queryPool.getUsedBytes(),
-                scanTimer.getTimes());
+                scanTimer.getLatencyNanos());
         Join join = new Join(transport.getAddress(), threadCount, queryPool.getLimit());
         WorkerStorage storage = services.storage();
         List<CoordinatorLink> links = options.coordinators().stream()

@@ -193,7 +193,7 @@ final class WorkerAttempt {
         if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
             var _ = attempt.getEnd()
                     .thenRun(() -> services.scanTimer()
-                            .recordScan(arrivalNanos, attempt.getUsage().cpuNanos()));
+                            .recordScan(arrivalNanos));
         }
         var _ = attempt.start().exceptionally(failure -> {
             ZaffreException cause = ZaffreException.from(failure);

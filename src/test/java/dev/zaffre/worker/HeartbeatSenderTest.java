@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
-import dev.zaffre.dispatch.ScanTimes;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
@@ -54,7 +53,7 @@ class HeartbeatSenderTest {
     @Test
     void aStoppingWorkerReportsInTheNextInterval() {
         countInterval(Duration.ZERO);
-        current.set(new Heartbeat(false, true, 0, 0, ScanTimes.NONE));
+        current.set(new Heartbeat(false, true, 0, 0, 0));
         countInterval(Duration.ZERO);
 
         assertThat(received).extracting(Heartbeat::stopping).containsExactly(false, true);

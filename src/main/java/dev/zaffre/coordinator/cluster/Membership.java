@@ -38,7 +38,6 @@ public final class Membership {
     private final ConcurrentNavigableMap<String, WorkerSession> sessionsById = new ConcurrentSkipListMap<>();
     private final List<Consumer<WorkerSession>> lossListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong version = new AtomicLong();
-    private final StragglerDetector stragglers = new StragglerDetector(this::listWorkers);
     private final Predicate<String> isDrained;
     private final Duration interval;
     private final Duration suspicionTimeout;
@@ -87,7 +86,6 @@ public final class Membership {
 
     private void reportIfLost(WorkerSession session) {
         if (session.isLost()) {
-            stragglers.recordMove(System.nanoTime());
             lossListeners.forEach(listener -> listener.accept(session));
         }
     }
@@ -107,7 +105,6 @@ public final class Membership {
         }
         sessionsById.put(session.getId(), session);
         version.incrementAndGet();
-        stragglers.recordMove(System.nanoTime());
         LOGGER.info("Worker {} joined", connection);
         SilenceTimer.start(connection, interval.dividedBy(2), leaseTimeout, silence -> {
             session.checkSilence(silence, suspicionTimeout);
@@ -130,7 +127,6 @@ public final class Membership {
         long maxIntervalCount = Math.min(suspicionTimeout.dividedBy(interval), leaseTimeout.dividedBy(interval) / 4);
         int intervalCount = Math.clamp(maxIntervalCount, 1, 1 + sessionsById.size() / WORKERS_PER_INTERVAL);
         session.recordHeartbeat(heartbeat, interval.multipliedBy(intervalCount - 1L));
-        stragglers.checkWorker(session, System.nanoTime());
         return new HeartbeatPeriod(intervalCount);
     }
 }

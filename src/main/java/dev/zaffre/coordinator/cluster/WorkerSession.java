@@ -3,7 +3,6 @@ package dev.zaffre.coordinator.cluster;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
-import dev.zaffre.dispatch.ScanTimes;
 import dev.zaffre.transport.Connection;
 import java.time.Duration;
 import java.util.List;
@@ -34,8 +33,6 @@ public final class WorkerSession {
     private long silentNanos;
     private long recentDelayNanos;
     private volatile boolean suspect;
-    private volatile long avoidedUntilNanos = joinedNanos;
-    private volatile boolean avoided;
     private volatile Heartbeat heartbeat = Heartbeat.IDLE;
 
     public WorkerSession(Connection connection, Join join, Predicate<String> isDrained) {
@@ -95,9 +92,9 @@ public final class WorkerSession {
         }
     }
 
-    public ScanTimes getScanTimes() {
-        return heartbeat.scans();
-    }
+    public long getScanLatencyNanos() {
+return heartbeat.scanLatencyNanos();
+}
 
     /** Returns the median of {@code measure} over {@code workers}, or 0 if there is none. */
     public static long computeMedian(List<WorkerSession> workers, ToLongFunction<WorkerSession> measure) {
@@ -105,11 +102,6 @@ public final class WorkerSession {
         return values.length == 0 ? 0 : values[(values.length - 1) / 2];
     }
 
-    /** Makes new work avoid this worker until {@code endNanos}. */
-    void avoidUntil(long endNanos) {
-        avoidedUntilNanos = endNanos;
-        avoided = true;
-    }
 
     public long getJoinNanos() {
         return joinedNanos;
@@ -143,7 +135,6 @@ public final class WorkerSession {
         brokenLinks
                 .entrySet()
                 .removeIf(link -> link.getKey().isLost() || System.nanoTime() - link.getValue() > BROKEN_LINK_NANOS);
-        avoided = System.nanoTime() - avoidedUntilNanos < 0;
         if (silence.isZero()) {
             // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
             recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));
@@ -153,7 +144,7 @@ public final class WorkerSession {
     }
 
     private WorkerSummary.State getState() {
-        if (avoided || !isResponsive()) {
+        if ( !isResponsive()) {
             return WorkerSummary.State.SUSPECT;
         }
         if (heartbeat.stopping()) {

@@ -6,7 +6,7 @@ public record WorkerSummary(
     /** Only an ACTIVE worker gets work that another could do. */
     public enum State {
         ACTIVE,
-        /** Silent, cut off from other workers, or many times slower than they are. */
+        /** Unresponsive, or unreachable for other workers. */
         SUSPECT,
         DRAINED,
         /** Finishing its tasks after SIGTERM. */

@@ -180,8 +180,7 @@ final class PlanExecution {
             }
             scope.await(admission.awaitRetry(acknowledgement));
         } else {
-            // The lost worker may have held the only copy of an image.
-            images.releaseLease();
+            images.releaseLeaseUnlessIntact();
             queuedSinceNanos = System.nanoTime();
         }
         scope.sleep(backoff);
@@ -211,6 +210,7 @@ final class PlanExecution {
             // The builder of an image may have joined after the last view was made.
             placement = placeAttempt(request, services.views().getView(needsCurrentView || buildsImage));
             retries.recordAttempt(placement.workers());
+images.recordAttempt(placement);
             AttemptSpec spec = createSpec(request.plan(), placement, attemptMonitor.isTimed());
             outcome = new AttemptGroup(services, placement, spec, createOwner(request, target, permit))
                     .run(retries, scope, attemptMonitor);

@@ -1,5 +1,11 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.coordinator.scheduling.AttemptPlacement;
+import java.util.stream.Collectors;
+import dev.zaffre.common.NodeAddress;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageLease;
 import dev.zaffre.common.ZaffreException;
@@ -16,6 +22,7 @@ final class PlanImages {
     private final QueryScope scope;
     private final PlanMonitor monitor;
     private @Nullable ImageLease lease;
+private @Nullable AttemptPlacement lastPlacement;
 
     PlanImages(List<ImageSpec> specs, ExecutionServices services, QueryScope scope, PlanMonitor monitor) {
         this.specs = specs;
@@ -32,7 +39,37 @@ final class PlanImages {
         return lease.getDescriptors();
     }
 
-    void releaseLease() {
+    void recordAttempt(AttemptPlacement placement) {
+        lastPlacement = placement;
+    }
+
+    /**
+     * Releases the lease after a failed attempt, unless it has subqueries, and the attempt has lost a worker that is the
+     * source of no image. A subquery that runs again costs time, and may give its rows in another order.
+     */
+    void releaseLeaseUnlessIntact() {
+        AttemptPlacement placement = lastPlacement;
+        lastPlacement = null;
+        if (lease == null
+                || placement == null
+                || specs.stream().noneMatch(ImageSpec.QueryImage.class::isInstance)
+                || placement.workers().stream().noneMatch(WorkerSession::isLost)
+                || !hasResponsiveSources(lease, placement)) {
+            releaseLease();
+        }
+    }
+
+    private static boolean hasResponsiveSources(ImageLease images, AttemptPlacement placement) {
+        Set<NodeAddress> addresses = placement.view().getMembers().stream()
+                .filter(WorkerSession::isResponsive)
+                .map(WorkerSession::getAddress)
+                .collect(Collectors.toSet());
+        return images.getDescriptors().values().stream()
+                .flatMap(image -> Stream.concat(image.columns().stream(), Stream.of(image.index())))
+                .allMatch(section -> section.content() != null || addresses.contains(section.source()));
+    }
+
+void releaseLease() {
         if (lease != null) {
             lease.close();
             lease = null;

@@ -129,7 +129,7 @@ public final class ClusterView {
     }
 
     private byte[] findSlowWorkers() {
-        ToLongFunction<WorkerSession> latency = member -> member.getScanTimes().latencyNanos();
+        ToLongFunction<WorkerSession> latency = WorkerSession::getScanLatencyNanos;
         double maxNanos = WorkerSession.computeMedian(members, latency) * SLOW_FACTOR;
         BitSet indexes = new BitSet();
         IntStream.range(0, members.size())
