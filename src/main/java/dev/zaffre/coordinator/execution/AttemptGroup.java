@@ -138,7 +138,11 @@ final class AttemptGroup implements AttemptRace.Cluster {
 
     @Override
     public boolean tryStartBackup(Set<Integer> replacedWorkers, int shift) {
-        List<BackupSpec.ReplicaScan> scans = placement.placeReplicaScans(replacedWorkers);
+        if (HedgingExperiment.isPolicy("avoid")) {
+replacedWorkers.forEach(index -> services.hedging().penalties().recordStraggler(placement.view().getMembers().get(index).getId(), startNanos, System.nanoTime()));
+return false;
+}
+List<BackupSpec.ReplicaScan> scans = placement.placeReplicaScans(replacedWorkers);
         if (scans == null) {
             return false;
         }
@@ -165,7 +169,7 @@ final class AttemptGroup implements AttemptRace.Cluster {
 
     @Override
     public void handleCommit(int attemptIndex, Set<Integer> replacedWorkers) {
-        for (int workerIndex : services.hedging().mode() == HedgingMode.ALWAYS ? Set.<Integer>of() : replacedWorkers) {
+        for (int workerIndex : services.hedging().mode() == HedgingMode.ALWAYS || HedgingExperiment.isPolicy("hedge") ? Set.<Integer>of() : replacedWorkers) {
             String workerId = placement.view().getMembers().get(workerIndex).getId();
             services.hedging().penalties().recordStraggler(workerId, startNanos, System.nanoTime());
         }
