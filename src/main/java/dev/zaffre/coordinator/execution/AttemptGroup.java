@@ -138,11 +138,7 @@ final class AttemptGroup implements AttemptRace.Cluster {
 
     @Override
     public boolean tryStartBackup(Set<Integer> replacedWorkers, int shift) {
-        if (HedgingExperiment.isPolicy("avoid")) {
-replacedWorkers.forEach(index -> services.hedging().penalties().recordStraggler(placement.view().getMembers().get(index).getId(), startNanos, System.nanoTime()));
-return false;
-}
-List<BackupSpec.ReplicaScan> scans = placement.placeReplicaScans(replacedWorkers);
+        List<BackupSpec.ReplicaScan> scans = placement.placeReplicaScans(replacedWorkers);
         if (scans == null) {
             return false;
         }
@@ -169,7 +165,7 @@ List<BackupSpec.ReplicaScan> scans = placement.placeReplicaScans(replacedWorkers
 
     @Override
     public void handleCommit(int attemptIndex, Set<Integer> replacedWorkers) {
-        for (int workerIndex : services.hedging().mode() == HedgingMode.ALWAYS || HedgingExperiment.isPolicy("hedge") ? Set.<Integer>of() : replacedWorkers) {
+        for (int workerIndex : services.hedging().mode() == HedgingMode.ALWAYS ? Set.<Integer>of() : replacedWorkers) {
             String workerId = placement.view().getMembers().get(workerIndex).getId();
             services.hedging().penalties().recordStraggler(workerId, startNanos, System.nanoTime());
         }

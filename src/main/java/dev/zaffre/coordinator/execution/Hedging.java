@@ -27,7 +27,7 @@ record Hedging(
 
     /** Returns whether the attempts of {@code plan} may have backups. An image build has side effects, so it has none. */
     boolean isHedged(QueryPlan plan, Workload workload) {
-        return plan.requiresWorkers() && !HedgingExperiment.isPolicy("off")
+        return plan.requiresWorkers()
                 && plan.fragments().stream().allMatch(fragment -> fragment.requiredWorkerId() == null)
                 && (mode == HedgingMode.ALWAYS || (mode == HedgingMode.ON && workload.interactive()));
     }

@@ -252,7 +252,7 @@ images.recordAttempt(placement);
     private AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view) {
         Set<String> avoidedIds = new HashSet<>(retries.getFaultyWorkerIds());
         // A penalty must not leave work on a faulty or unresponsive worker, so only a first attempt observes it.
-        if (isInteractive() && !HedgingExperiment.isPolicy("hedge") && !HedgingExperiment.isPolicy("off") && scope.getRetryCount() == 0) {
+        if (isInteractive() && scope.getRetryCount() == 0) {
             avoidedIds.addAll(services.hedging()
                     .penalties()
                     .selectAvoidedWorkers(view.getMembers().size(), System.nanoTime()));
