@@ -21,6 +21,23 @@ order), and unchecked old splits would mix two executions.
 What it gives up against source positions: if a profile changes within the already spooled part of an unfinished split, the
 query fails although it could have gone on.
 
+## Unions, outer joins and limits
+
+These were one sequence, whose order is that of arrival, so they nearly always failed. Frames for the root now name their
+fragment as well as their split. A right or full join is a union of a probe and one task's unmatched rows, so it needs
+nothing more.
+
+Any rows satisfy an unordered `LIMIT`, but the rows that `OFFSET` skipped were unknown to the ledger, so the spooled rows of a
+split were no prefix of it. The root now emits `offset + limit` rows, and the spool's sink skips and truncates after it has
+dropped the repeated ones. Moving the whole limit into the sink would save decoding, but the root would not stop early.
+A limit cuts splits short, so such a plan repeats finished splits too.
+
+A subquery that runs again gives its rows in another order, which changes the order of a key's matches. A frame that ended
+among them failed 1 of 2 such queries in one run. A retry now keeps the images whose sources are alive; the loss of the builder remains.
+
+A pause of 1.5 s used to fail a sort with ties, because every ordered result moved on suspicion. Only results that
+are certain to resume move now. The price: a sorted export, or one with lookups, waits for the 10 s lease after a power loss.
+
 ## Suspicion before death
 
 One timeout cannot serve both needs: dashboards must move within about a second of a pause, and a query whose only replica is

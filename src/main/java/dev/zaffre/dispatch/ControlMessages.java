@@ -89,7 +89,7 @@ public final class ControlMessages {
      *
      * @param memoryPressure asks for as few tasks as possible
      * @param stopping asks for no work that another worker could do
- * @param scanLatencyNanos the moving mean of the time that its scans of interactive queries in a tree take
+     * @param scanLatencyNanos the moving mean of the time that its scans of interactive queries in a tree take
      */
     public record Heartbeat(
             boolean memoryPressure, boolean stopping, long taskCount, long memoryBytes, long scanLatencyNanos) {

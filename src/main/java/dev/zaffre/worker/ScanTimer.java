@@ -23,7 +23,8 @@ final class ScanTimer {
     synchronized void recordScan(long arrivalNanos) {
         long meanNanos = getLatencyNanos();
         lastSampleNanos = System.nanoTime();
-        latencyNanos = meanNanos + (Math.min(lastSampleNanos - arrivalNanos, MAX_SAMPLE_NANOS) - meanNanos) / SAMPLE_COUNT;
+        latencyNanos =
+                meanNanos + (Math.min(lastSampleNanos - arrivalNanos, MAX_SAMPLE_NANOS) - meanNanos) / SAMPLE_COUNT;
     }
 
     synchronized long getLatencyNanos() {

@@ -191,9 +191,7 @@ final class WorkerAttempt {
         LocalAttempt attempt = services.host()
                 .createAttempt(start.attemptId(), groups, bindings, spec.workload(), spec.getWorkClass(), spec.timed());
         if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
-            var _ = attempt.getEnd()
-                    .thenRun(() -> services.scanTimer()
-                            .recordScan(arrivalNanos));
+            var _ = attempt.getEnd().thenRun(() -> services.scanTimer().recordScan(arrivalNanos));
         }
         var _ = attempt.start().exceptionally(failure -> {
             ZaffreException cause = ZaffreException.from(failure);

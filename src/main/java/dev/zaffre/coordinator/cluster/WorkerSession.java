@@ -93,15 +93,14 @@ public final class WorkerSession {
     }
 
     public long getScanLatencyNanos() {
-return heartbeat.scanLatencyNanos();
-}
+        return heartbeat.scanLatencyNanos();
+    }
 
     /** Returns the median of {@code measure} over {@code workers}, or 0 if there is none. */
     public static long computeMedian(List<WorkerSession> workers, ToLongFunction<WorkerSession> measure) {
         long[] values = workers.stream().mapToLong(measure).sorted().toArray();
         return values.length == 0 ? 0 : values[(values.length - 1) / 2];
     }
-
 
     public long getJoinNanos() {
         return joinedNanos;
@@ -144,7 +143,7 @@ return heartbeat.scanLatencyNanos();
     }
 
     private WorkerSummary.State getState() {
-        if ( !isResponsive()) {
+        if (!isResponsive()) {
             return WorkerSummary.State.SUSPECT;
         }
         if (heartbeat.stopping()) {

@@ -210,7 +210,7 @@ final class PlanExecution {
             // The builder of an image may have joined after the last view was made.
             placement = placeAttempt(request, services.views().getView(needsCurrentView || buildsImage));
             retries.recordAttempt(placement.workers());
-images.recordAttempt(placement);
+            images.recordAttempt(placement);
             AttemptSpec spec = createSpec(request.plan(), placement, attemptMonitor.isTimed());
             outcome = new AttemptGroup(services, placement, spec, createOwner(request, target, permit))
                     .run(retries, scope, attemptMonitor);

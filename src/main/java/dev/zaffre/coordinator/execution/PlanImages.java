@@ -1,18 +1,18 @@
 package dev.zaffre.coordinator.execution;
 
-import dev.zaffre.coordinator.scheduling.AttemptPlacement;
-import java.util.stream.Collectors;
-import dev.zaffre.common.NodeAddress;
-import java.util.Set;
-import java.util.stream.Stream;
-import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageLease;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.plan.ImageSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The lease on the images of one plan, which its attempts share until it is released. Not thread-safe. */
@@ -22,7 +22,7 @@ final class PlanImages {
     private final QueryScope scope;
     private final PlanMonitor monitor;
     private @Nullable ImageLease lease;
-private @Nullable AttemptPlacement lastPlacement;
+    private @Nullable AttemptPlacement lastPlacement;
 
     PlanImages(List<ImageSpec> specs, ExecutionServices services, QueryScope scope, PlanMonitor monitor) {
         this.specs = specs;
@@ -69,7 +69,7 @@ private @Nullable AttemptPlacement lastPlacement;
                 .allMatch(section -> section.content() != null || addresses.contains(section.source()));
     }
 
-void releaseLease() {
+    void releaseLease() {
         if (lease != null) {
             lease.close();
             lease = null;
