@@ -33,7 +33,7 @@ public final class TaskHost implements AutoCloseable {
     private static final int IDLE_SECONDS_BEFORE_TRIM = 120;
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(1);
 
-    private static final Duration RESUMPTION_INTERVAL = Duration.ofMillis(250);
+    
 
     private final MemoryPool pool;
     private final MemoryArbiter arbiter;
@@ -68,7 +68,7 @@ public final class TaskHost implements AutoCloseable {
                         .sum());
         metrics.registerGauge("zaffre_spill_bytes", "Disk space of spill files.", spillSpace::getUsedBytes);
         Timers.scheduleRepeatedly(transport.getScheduler(), RECLAIM_INTERVAL, this::reclaimMemory);
-        Timers.scheduleRepeatedly(transport.getScheduler(), RESUMPTION_INTERVAL, arbiter::resumeOldestQuery);
+        Timers.scheduleRepeatedly(transport.getScheduler(), MemoryArbiter.TICK_INTERVAL, arbiter::resolveWaits);
     }
 
     public MemoryArbiter getMemoryArbiter() {

@@ -1,5 +1,6 @@
 package dev.zaffre.memory;
 
+import java.time.Duration;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
@@ -18,50 +19,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a node's {@link MemoryPool} among its queries by the {@link PressureThreshold}s, which apply both to the pool and
- * to each user's {@link Workload#memoryLimit}. A fair share is an equal part for the interactive and for the batch work of
- * each user, divided equally among its queries. Thread-safe.
+ * to each user's {@link Workload#memoryLimit}. A query's fair share follows from its {@link QueryGroup}. Thread-safe.
  *
- * <p>No wait is unbounded, so queries cannot deadlock across nodes: {@link #resumeOldestQuery} lets a paused query go on,
- * and it then finishes, or fails at the ceiling and frees its memory.
+ * <p>No wait is unbounded, so queries cannot deadlock across nodes: {@link #resolveWaits} aborts young paused queries, which
+ * then wait on their coordinator, and lets the oldest go on until it finishes or fails at the ceiling.
  */
 public final class MemoryArbiter {
-    /** The batches, frames and unspillable state of a typical task. */
-    private static final long INTERACTIVE_BYTES_PER_TASK = 1 << 20;
+    /** How often {@link #resolveWaits} must be called. */
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
-    private static final long BATCH_BYTES_PER_TASK = 2 << 20;
+    /** The bounds of what a task is expected to need for batches, frames and state that cannot spill. */
+    private static final long MIN_BYTES_PER_TASK = 1 << 20;
+
+    private static final long MAX_BYTES_PER_TASK = 8 << 20;
     /** The fraction of the pool that interactive queries within their fair share may use, whatever others hold. */
     private static final double INTERACTIVE_RESERVE =
             PressureThreshold.CEILING.interactive - PressureThreshold.CEILING.withinShare;
     /** The fraction of the pool beyond which the minimum memory of the tasks makes the node ask for fewer of them. */
     private static final double FEW_TASKS_THRESHOLD = 0.15;
 
-    /** Some queries and their reservations. Written under the arbiter's lock. */
-    static final class Totals {
-        final AtomicInteger queryCount = new AtomicInteger();
-        final AtomicLong reservedBytes = new AtomicLong();
-    }
-
-    record UserTotals(Totals interactive, Totals batch) {
-        Totals getTotals(Workload workload) {
-            return workload.interactive() ? interactive : batch;
-        }
-
-        long getReservedBytes() {
-            return interactive.reservedBytes.get() + batch.reservedBytes.get();
-        }
-
-        int getQueryCount() {
-            return interactive.queryCount.get() + batch.queryCount.get();
-        }
-    }
-
     private final MemoryPool pool;
-    private final UserTotals allUsers = new UserTotals(new Totals(), new Totals());
-    /** The number of {@link Totals} of users that have a query. */
-    private final AtomicInteger shareCount = new AtomicInteger();
-
-    @GuardedBy("this")
-    private final Map<String, UserTotals> totalsByUser = new HashMap<>();
+    private final QueryGroup allUsers = new QueryGroup();
+    private final AtomicLong interactiveBytes = new AtomicLong();
+    private final AtomicLong tickCount = new AtomicLong();
 
     /** The future that resumes each paused query, oldest query first. */
     @GuardedBy("this")
@@ -80,17 +60,17 @@ public final class MemoryArbiter {
 
     /** Throws BUSY unless the minimum memory of {@code addedTaskCount} tasks is available, or the node is idle. */
     public synchronized void checkAdmission(Workload workload, int addedTaskCount) {
-        long byteCount = computeMinimumBytes(workload, addedTaskCount);
-        UserTotals user = totalsByUser.get(workload.user());
-        int siblingCount =
-                user == null ? 0 : user.getTotals(workload).queryCount.get();
-        boolean isWithinShare =
-                byteCount <= computeFairShare(shareCount.get() + (siblingCount == 0 ? 1 : 0), siblingCount + 1);
+        QueryGroup user = allUsers.getChild(workload.user());
+        QueryGroup application = getApplication(user, workload);
+        long byteCount = computeMinimumBytes(workload, application, addedTaskCount);
+        boolean isWithinShare = byteCount <= computeFairShare(application, application.getQueryCount() + 1);
         double fraction = getFraction(PressureThreshold.REJECT, workload, isWithinShare);
-        if (user != null && user.getReservedBytes() + byteCount > fraction * workload.memoryLimit()) {
+        if (user.getQueryCount() > 0 && user.getReservedBytes() + byteCount > fraction * workload.memoryLimit()) {
             throw createBusyException(describeUserLimit(workload));
         }
-        long committedBytes = Math.max(pool.getUsedBytes(), allUsers.getReservedBytes());
+        // Others cannot use their reservations beyond their ceiling, so those do not count against the interactive reserve.
+        double maxReservedBytes = PressureThreshold.CEILING.aboveShare * pool.getLimit();
+        double committedBytes = Math.max(pool.getUsedBytes(), Math.min(maxReservedBytes, allUsers.getReservedBytes()));
         if (allUsers.getQueryCount() > 0
                 && committedBytes + byteCount > fraction * pool.getLimit()
                 && !(isWithinShare && fitsInteractiveReserve(workload, byteCount))) {
@@ -100,25 +80,32 @@ public final class MemoryArbiter {
 
     /** Reserves the minimum memory of {@code addedTaskCount} tasks, without a check. The caller closes the result. */
     public synchronized QueryMemory openQuery(Workload workload, int addedTaskCount) {
-        UserTotals user =
-                totalsByUser.computeIfAbsent(workload.user(), _ -> new UserTotals(new Totals(), new Totals()));
-        QueryMemory query = new QueryMemory(
-                this, workload, user, nextSequence++, addedTaskCount, computeMinimumBytes(workload, addedTaskCount));
-        allUsers.getTotals(workload).queryCount.incrementAndGet();
-        if (user.getTotals(workload).queryCount.incrementAndGet() == 1) {
-            shareCount.incrementAndGet();
-        }
+        QueryGroup user = allUsers.getChild(workload.user());
+        QueryGroup application = getApplication(user, workload);
+        QueryMemory query = new QueryMemory(this, workload, user, application, nextSequence++, addedTaskCount, computeMinimumBytes(workload, application, addedTaskCount));
+        application.addQueryCount(1);
         taskCount += addedTaskCount;
         setReservation(query, query.getNeededBytes());
         return query;
     }
 
-    /** Resumes the paused queries that fit, and lets the oldest other one grow to the ceiling. Call it periodically. */
-    public void resumeOldestQuery() {
+    /** Aborts the youngest paused queries until the others have room. Failing that, it lets the oldest grow to the ceiling. */
+    public void resolveWaits() {
+        tickCount.incrementAndGet();
         synchronized (this) {
-            if (!resumptions.isEmpty()) {
-                resumptions.firstKey().mayExceedPauseThreshold = true;
+            if (resumptions.isEmpty()) {
+                return;
             }
+            QueryMemory oldest = resumptions.firstKey();
+            long freedBytes = 0;
+            for (QueryMemory query : resumptions.descendingKeySet()) {
+                query.pausedTickCount.incrementAndGet();
+                if (query.sequence > oldest.sequence && query.isCheapToRestart() && exceedsLimits(PressureThreshold.REJECT, query, -freedBytes)) {
+                    query.abortCause = createBusyException(exceedsPoolLimit(PressureThreshold.REJECT, query, 0) ? describePoolLimit() : describeUserLimit(query.workload));
+                    freedBytes += query.getContext().getUsedBytes();
+                }
+            }
+            oldest.mayExceedPauseThreshold = freedBytes == 0;
         }
         resumeQueries();
     }
@@ -130,11 +117,13 @@ public final class MemoryArbiter {
 
     /** Returns whether new attempts should come with few tasks, so that more of them fit. */
     public synchronized boolean hasMemoryPressure() {
-        return taskCount * INTERACTIVE_BYTES_PER_TASK > pool.getLimit() * FEW_TASKS_THRESHOLD
+        return taskCount * MIN_BYTES_PER_TASK > pool.getLimit() * FEW_TASKS_THRESHOLD
                 && allUsers.getReservedBytes() > pool.getLimit() * FEW_TASKS_THRESHOLD;
     }
 
-    MemoryPool getPool() {
+    long getTickCount() { return tickCount.get(); }
+
+ MemoryPool getPool() {
         return pool;
     }
 
@@ -151,7 +140,7 @@ public final class MemoryArbiter {
             throw createCeilingException(
                     neededBytes, workload.memoryLimit(), query.user.getQueryCount(), describeUserLimit(workload));
         }
-        if (exceedsPoolLimit(PressureThreshold.CEILING, query, addedBytes)) {
+        boolean yields = allUsers.getQueryCount() > 1 && query.isCheapToRestart() && !query.mayExceedPauseThreshold; if (exceedsPoolLimit(yields ? PressureThreshold.ABORT : PressureThreshold.CEILING, query, addedBytes)) {
             throw createCeilingException(neededBytes, pool.getLimit(), allUsers.getQueryCount(), describePoolLimit());
         }
     }
@@ -161,8 +150,8 @@ public final class MemoryArbiter {
     CompletableFuture<?> updateReservation(QueryMemory query) {
         synchronized (this) {
             long neededBytes = query.getNeededBytes();
-            if (neededBytes > query.reservedBytes) {
-                if (!exceedsPauseThreshold(query)) {
+            if (neededBytes > query.reservedBytes) { query.application.peakQueryBytes = Math.max(query.application.peakQueryBytes, neededBytes);
+                if (!exceedsLimits(PressureThreshold.PAUSE, query, 0)) {
                     query.mayExceedPauseThreshold = false;
                 } else if (!query.mayExceedPauseThreshold) {
                     return resumptions.computeIfAbsent(query, _ -> new CompletableFuture<>());
@@ -179,13 +168,7 @@ public final class MemoryArbiter {
             setReservation(query, 0);
             var _ = resumptions.remove(query);
             taskCount -= query.taskCount;
-            allUsers.getTotals(query.workload).queryCount.decrementAndGet();
-            if (query.user.getTotals(query.workload).queryCount.decrementAndGet() == 0) {
-                shareCount.decrementAndGet();
-            }
-            if (query.user.getQueryCount() == 0) {
-                totalsByUser.remove(query.workload.user());
-            }
+            query.application.addQueryCount(-1);
         }
         resumeQueries();
     }
@@ -196,9 +179,8 @@ public final class MemoryArbiter {
             for (var iterator = resumptions.entrySet().iterator(); iterator.hasNext(); ) {
                 var entry = iterator.next();
                 QueryMemory query = entry.getKey();
-                if (query.mayExceedPauseThreshold
-                        || query.getContext().getUsedBytes() <= query.reservedBytes
-                        || !exceedsPauseThreshold(query)) {
+                if (query.mayExceedPauseThreshold || query.abortCause != null || query.getContext().getUsedBytes() <= query.reservedBytes
+                        || !exceedsLimits(PressureThreshold.PAUSE, query, 0)) {
                     due.add(entry.getValue());
                     iterator.remove();
                 }
@@ -211,15 +193,13 @@ public final class MemoryArbiter {
     private void setReservation(QueryMemory query, long byteCount) {
         long addedBytes = byteCount - query.reservedBytes;
         query.reservedBytes = byteCount;
-        query.user.getTotals(query.workload).reservedBytes.addAndGet(addedBytes);
-        allUsers.getTotals(query.workload).reservedBytes.addAndGet(addedBytes);
+        query.application.addReservedBytes(addedBytes); interactiveBytes.addAndGet(query.workload.interactive() ? addedBytes : 0);
     }
 
     /** A query that is alone under a limit has nothing to wait for. */
-    private boolean exceedsPauseThreshold(QueryMemory query) {
-        return (allUsers.getQueryCount() > 1 && exceedsPoolLimit(PressureThreshold.PAUSE, query, 0))
-                || (query.user.getQueryCount() > 1
-                        && query.exceedsUserLimit(getFraction(PressureThreshold.PAUSE, query, 0), 0));
+    private boolean exceedsLimits(PressureThreshold threshold, QueryMemory query, long addedBytes) {
+        return (allUsers.getQueryCount() > 1 && exceedsPoolLimit(threshold, query, addedBytes))
+                || (query.user.getQueryCount() > 1 && query.exceedsUserLimit(getFraction(threshold, query, addedBytes), addedBytes));
     }
 
     private boolean exceedsPoolLimit(PressureThreshold threshold, QueryMemory query, long addedBytes) {
@@ -234,18 +214,15 @@ public final class MemoryArbiter {
 
     private boolean fitsInteractiveReserve(Workload workload, long addedBytes) {
         return workload.interactive()
-                && allUsers.interactive().reservedBytes.get() + addedBytes <= INTERACTIVE_RESERVE * pool.getLimit();
+                && interactiveBytes.get() + addedBytes <= INTERACTIVE_RESERVE * pool.getLimit();
     }
 
     private boolean isWithinShare(QueryMemory query, long addedBytes) {
-        return query.getContext().getUsedBytes() + addedBytes
-                <= computeFairShare(
-                        shareCount.get(),
-                        query.user.getTotals(query.workload).queryCount.get());
+        return query.getContext().getUsedBytes() + Math.max(0, addedBytes) <= computeFairShare(query.application, query.application.getQueryCount());
     }
 
-    private double computeFairShare(int activeShareCount, int queryCount) {
-        return PressureThreshold.SPILL.aboveShare * pool.getLimit() / activeShareCount / queryCount;
+    private double computeFairShare(QueryGroup application, int queryCount) {
+        return PressureThreshold.SPILL.aboveShare * pool.getLimit() * application.computeShare() / queryCount;
     }
 
     private static double getFraction(PressureThreshold threshold, Workload workload, boolean isWithinShare) {
@@ -255,10 +232,17 @@ public final class MemoryArbiter {
         return workload.interactive() ? threshold.interactive : threshold.withinShare;
     }
 
-    /** It is at most half of a limit, so that a few idle queries cannot keep an attempt with many tasks out. */
-    private long computeMinimumBytes(Workload workload, int queryTaskCount) {
+    private static QueryGroup getApplication(QueryGroup user, Workload workload) {
+        return user.getChild(workload.interactive()).getChild(workload.application());
+    }
+
+    /**
+     * Expects a query to need what the others of its application have needed. The result is at most half of a limit, so that a
+     * few idle queries cannot keep an attempt with many tasks out.
+     */
+    private long computeMinimumBytes(Workload workload, QueryGroup application, int queryTaskCount) {
         return Math.min(
-                queryTaskCount * (workload.interactive() ? INTERACTIVE_BYTES_PER_TASK : BATCH_BYTES_PER_TASK),
+                Math.clamp(application.peakQueryBytes, queryTaskCount * MIN_BYTES_PER_TASK, queryTaskCount * MAX_BYTES_PER_TASK),
                 Math.min(pool.getLimit(), workload.memoryLimit()) / 2);
     }
 

@@ -7,9 +7,11 @@ enum PressureThreshold {
     /** Sorts, aggregations and joins move their state to disk. */
     SPILL(0.65, 0.7, 0.85),
     /** New attempts are rejected with BUSY. */
-    REJECT(0.7, 0.8, 0.9),
+    REJECT(0.7, 0.75, 0.97),
     /** A query whose memory has grown is paused. */
-    PAUSE(0.8, 0.85, 0.95),
+    PAUSE(0.78, 0.82, 0.98),
+ /** An allocation fails if its query has done little work. */
+ ABORT(0.86, 0.86, 1),
     /** An allocation fails. */
     CEILING(0.9, 0.9, 1);
 

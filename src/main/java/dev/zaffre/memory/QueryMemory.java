@@ -1,5 +1,7 @@
 package dev.zaffre.memory;
 
+import java.util.concurrent.atomic.AtomicLong;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.common.Workload;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -9,29 +11,34 @@ public final class QueryMemory implements AutoCloseable {
     /** A reservation exceeds the used bytes by about this much, so that it seldom changes. */
     private static final long RESERVATION_MARGIN = 256 << 10;
 
+    /** A query is cheap to restart for this many ticks of the arbiter, and for some more for each tick that it was paused. */
+    private static final int YOUNG_TICK_COUNT = 10;
+    private static final int YOUNG_TICKS_PER_PAUSED_TICK = 4;
+
     final Workload workload;
-    final MemoryArbiter.UserTotals user;
+    final QueryGroup user; final QueryGroup application;
     final long sequence;
     final int taskCount;
-    /** These two are written under the arbiter's lock. */
+    final AtomicLong pausedTickCount = new AtomicLong();
+ /** These three are written under the arbiter's lock. */
     volatile long reservedBytes;
 
-    boolean mayExceedPauseThreshold;
+    volatile boolean mayExceedPauseThreshold; volatile @Nullable ZaffreException abortCause;
 
     private final MemoryArbiter arbiter;
     private final MemoryContext context;
-    private volatile long minimumBytes;
+    private final long openingTick; private volatile long minimumBytes; private volatile boolean mayHaveDeliveredRows;
 
     QueryMemory(
             MemoryArbiter arbiter,
             Workload workload,
-            MemoryArbiter.UserTotals user,
+            QueryGroup user, QueryGroup application,
             long sequence,
             int taskCount,
             long minimumBytes) {
         this.arbiter = arbiter;
         this.workload = workload;
-        this.user = user;
+        this.user = user; this.application = application; openingTick = arbiter.getTickCount();
         this.sequence = sequence;
         this.taskCount = taskCount;
         this.minimumBytes = minimumBytes;
@@ -42,9 +49,9 @@ public final class QueryMemory implements AutoCloseable {
         return context;
     }
 
-    /** Returns the future to wait for if the query has grown while memory is short. A task calls it before each step. */
+    /** Returns the future to wait for if the query has grown while memory is short. A task calls it before each step. It throws BUSY if the arbiter has aborted the query. */
     public @Nullable CompletableFuture<?> getBlocker() {
-        long surplusBytes = reservedBytes - Math.max(minimumBytes, context.getUsedBytes());
+        ZaffreException cause = abortCause; if (cause != null) { throw cause; } long surplusBytes = reservedBytes - Math.max(minimumBytes, context.getUsedBytes());
         return surplusBytes >= 0 && surplusBytes <= 2 * RESERVATION_MARGIN ? null : arbiter.updateReservation(this);
     }
 
@@ -56,11 +63,20 @@ public final class QueryMemory implements AutoCloseable {
         }
     }
 
+    /** Records that a sort or an aggregation emits its rows. Another attempt may not repeat their order, so others yield first. */
+    public void markEmitting() {
+        mayHaveDeliveredRows = true;
+    }
+
     /** Frees the memory. Call it once. */
     @Override
     public void close() {
         context.close();
         arbiter.closeQuery(this);
+    }
+
+    boolean isCheapToRestart() {
+        return !mayHaveDeliveredRows && arbiter.getTickCount() - openingTick <= YOUNG_TICK_COUNT + YOUNG_TICKS_PER_PAUSED_TICK * pausedTickCount.get();
     }
 
     long getNeededBytes() {

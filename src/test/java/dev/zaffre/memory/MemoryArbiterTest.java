@@ -1,5 +1,6 @@
 package dev.zaffre.memory;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,11 +57,11 @@ class MemoryArbiterTest {
     void ofQueriesThatWaitForEachOtherTheOldestGoesOnToTheCeiling() {
         QueryMemory older = openQuery(ANALYST, 40);
         QueryMemory younger = openQuery(ANALYST, 42);
-        older.getContext().addExternalBytes(2 * MEGABYTE);
+        younger.markEmitting(); older.getContext().addExternalBytes(2 * MEGABYTE);
         CompletableFuture<?> youngerBlocker = younger.getBlocker();
         assertThat(older.getBlocker()).isNotDone();
 
-        arbiter.resumeOldestQuery();
+        arbiter.resolveWaits();
         assertThat(older.getBlocker()).isNull();
         assertThat(youngerBlocker).isNotDone();
         assertFailure(() -> older.getContext().allocate(10 * MEGABYTE), ErrorCode.BUSY, "worker.memory_limit");
@@ -71,6 +72,29 @@ class MemoryArbiterTest {
                 () -> younger.getContext().allocate(60 * MEGABYTE),
                 ErrorCode.MEMORY_LIMIT_EXCEEDED,
                 "worker.memory_limit");
+    }
+
+    @Test
+    void theYoungestPausedQueriesAreAbortedUntilTheOthersHaveRoom() {
+        List<QueryMemory> queries = Stream.generate(() -> arbiter.openQuery(ANALYST, 1)).limit(10).toList();
+        queries.forEach(query -> query.getContext().addExternalBytes(17 * MEGABYTE / 2));
+        queries.forEach(query -> assertThat(query.getBlocker()).isNotDone());
+
+        arbiter.resolveWaits();
+        for (QueryMemory query : queries.subList(8, 10)) {
+            assertFailure(() -> assertThat(query.getBlocker()).isNull(), ErrorCode.BUSY, "worker.memory_limit");
+            query.close();
+        }
+        queries.subList(0, 8).forEach(query -> assertThat(query.getBlocker()).isNull());
+    }
+
+    @Test
+    void anApplicationThatFillsThePoolLeavesRoomForAnotherOfTheSameUserAndClass() {
+        Workload sort = new Workload(DASHBOARD.user(), "analysts", 1, Long.MAX_VALUE, 1, true, 0);
+        for (int index = 0; index < 30; index++) { openQuery(sort, 3);
+        }
+        assertFailure(() -> arbiter.checkAdmission(sort, 2), ErrorCode.BUSY, "worker.memory_limit");
+        arbiter.checkAdmission(DASHBOARD, 2);
     }
 
     @Test
@@ -109,7 +133,7 @@ class MemoryArbiterTest {
                     query.getContext().allocate(random.nextLong(1, 8 * MEGABYTE));
                     var _ = query.getBlocker();
                 } else {
-                    arbiter.resumeOldestQuery();
+                    arbiter.resolveWaits();
                 }
             } catch (ZaffreException e) {
                 queries.remove(query);

@@ -37,7 +37,7 @@ final class FinalAggregateOperator extends AggregateOperator {
     }
 
     @Override
-    void finishTable() {
+    void finishTable() { context.getFragment().queryMemory().markEmitting();
         if (table == null && aggregation.keys().isEmpty()) {
             table = new GroupTable(format, seed, context);
         }

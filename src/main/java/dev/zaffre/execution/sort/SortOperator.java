@@ -77,7 +77,7 @@ final class SortOperator implements Operator {
 
     @Override
     public void finishInput() {
-        inputFinished = true;
+        inputFinished = true; context.getFragment().queryMemory().markEmitting();
         if (buffer.getRowCount() > 0) {
             startDrain(runs.isEmpty() ? Destination.OUTPUT : Destination.RUN);
         }
