@@ -99,7 +99,8 @@ final class PipelineAssembler {
                 return meters.meterOperators(List.of(context -> new ForwardOperator(
                         streams,
                         group.input().order(),
-                        openSinks(taskIndex, context).getFirst())));
+                        openSinks(taskIndex, context).getFirst(),
+                        context)));
             }
             factories.addFirst(context -> createExchangeSource(streams, context));
             coverage = () -> task.computeCoverage(streams.getCoverage(), streams.hasEnded());
@@ -143,10 +144,10 @@ final class PipelineAssembler {
         List<Type> types = source.getOutputTypes();
         TaskGroup.Input input = group.input();
         if (input.order() != InputOrder.MERGED) {
-            return new ExchangeSource(streams.openAll(input.order()), types, context);
+            return new ExchangeSource(streams.openAll(input.order()), types, true, context);
         }
         List<ExchangeSource> sources = IntStream.range(0, input.streamCount())
-                .mapToObj(inputIndex -> new ExchangeSource(streams.openOne(inputIndex), types, context))
+                .mapToObj(inputIndex -> new ExchangeSource(streams.openOne(inputIndex), types, false, context))
                 .toList();
         return new SortedMerge(sources, types, input.mergeOrder(), context);
     }

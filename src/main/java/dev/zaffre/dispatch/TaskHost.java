@@ -33,8 +33,6 @@ public final class TaskHost implements AutoCloseable {
     private static final int IDLE_SECONDS_BEFORE_TRIM = 120;
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(1);
 
-    
-
     private final MemoryPool pool;
     private final MemoryArbiter arbiter;
     private final TaskScheduler scheduler;

@@ -1,6 +1,7 @@
 package dev.zaffre.exchange;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.SourceOperator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +11,12 @@ public final class ForwardOperator implements SourceOperator {
     private final InboundStreams streams;
     private final FrameCursor cursor;
     private final FrameSink sink;
+    private final OperatorContext context;
     private @Nullable CompletableFuture<?> sinkBlocker;
     private boolean sinkFinished;
 
-    public ForwardOperator(InboundStreams streams, InputOrder order, FrameSink sink) {
+    public ForwardOperator(InboundStreams streams, InputOrder order, FrameSink sink, OperatorContext context) {
+        this.context = context;
         this.streams = streams;
         this.cursor = streams.openAll(order);
         this.sink = sink;
@@ -44,6 +47,11 @@ public final class ForwardOperator implements SourceOperator {
     @Override
     public @Nullable CompletableFuture<?> getBlocker() {
         return sinkBlocker != null ? sinkBlocker : cursor.getBlocker();
+    }
+
+    @Override
+    public void releaseBuffers() {
+        streams.spillDeliveries(context);
     }
 
     @Override

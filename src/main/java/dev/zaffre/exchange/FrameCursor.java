@@ -4,6 +4,7 @@ import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.Inbox.Delivery;
+import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,10 @@ public final class FrameCursor {
             currentPayload.release();
             currentPayload = null;
         }
+    }
+
+    void spillDeliveries(OperatorContext context) {
+        streams.spillDeliveries(context);
     }
 
     private static Buffer verifyPayload(Delivery delivery) {

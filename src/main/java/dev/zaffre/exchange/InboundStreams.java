@@ -5,9 +5,11 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.Inbox.Delivery;
 import dev.zaffre.exchange.StreamMessages.Credit;
 import dev.zaffre.exchange.StreamMessages.End;
+import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import java.util.Arrays;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ public final class InboundStreams {
 
     private final Inbox inbox;
     private final MemoryPool pool;
+    /** By input index, the messages that precede those in the inbox. No value is empty. */
+    private final TreeMap<Integer, SpilledDeliveries> spilledByInput = new TreeMap<>();
+
     private final long[] rowCounts;
     private final long[] consumedBytes;
     private final long[] acknowledgedBytes;
@@ -66,12 +71,36 @@ public final class InboundStreams {
 
     @Nullable
     CompletableFuture<?> getBlocker(int inputIndex) {
-        return inbox.getBlocker(inputIndex);
+        SpilledDeliveries spilled = findSpilled(inputIndex);
+        return spilled == null ? inbox.getBlocker(inputIndex) : spilled.loadFirst();
     }
 
     @Nullable
     Delivery poll(int inputIndex) {
-        return inbox.poll(inputIndex);
+        SpilledDeliveries spilled = findSpilled(inputIndex);
+        if (spilled == null) {
+            return inbox.poll(inputIndex);
+        }
+        if (spilled.loadFirst() != null) {
+            return null;
+        }
+        Delivery delivery = spilled.removeFirst();
+        if (spilled.isEmpty()) {
+            spilledByInput.remove(delivery.header().stream().inputIndex());
+        }
+        return delivery;
+    }
+
+    /** Moves the messages that have arrived to the file of {@code context}. Their memory is freed by later calls. */
+    void spillDeliveries(OperatorContext context) {
+        for (Delivery delivery = inbox.poll(Inbox.ANY_INPUT);
+                delivery != null;
+                delivery = inbox.poll(Inbox.ANY_INPUT)) {
+            spilledByInput
+                    .computeIfAbsent(delivery.header().stream().inputIndex(), _ -> new SpilledDeliveries(context))
+                    .add(delivery);
+        }
+        spilledByInput.values().forEach(SpilledDeliveries::continueSpill);
     }
 
     /** Records that the task has taken {@code delivery}. */
@@ -92,6 +121,13 @@ public final class InboundStreams {
                     "%s ended after %d of %d rows"
                             .formatted(delivery.header().stream(), rowCounts[inputIndex], end.rowCount()));
         }
+    }
+
+    private @Nullable SpilledDeliveries findSpilled(int inputIndex) {
+        if (spilledByInput.isEmpty()) {
+            return null;
+        }
+        return spilledByInput.get(inputIndex == Inbox.ANY_INPUT ? spilledByInput.firstKey() : inputIndex);
     }
 
     private int computeMaxWindow(int activeStreamCount) {

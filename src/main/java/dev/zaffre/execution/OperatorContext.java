@@ -1,17 +1,21 @@
 package dev.zaffre.execution;
 
 import dev.zaffre.common.Futures;
+import dev.zaffre.execution.spill.SpillChannel;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The resources of one operator. */
 public final class OperatorContext {
     private final FragmentContext fragment;
     private final MemoryContext memory;
     private final List<CompletableFuture<?>> pendingIo = new ArrayList<>();
+
+    private @Nullable SpillChannel spillChannel;
 
     public OperatorContext(FragmentContext fragment) {
         this.fragment = fragment;
@@ -25,6 +29,14 @@ public final class OperatorContext {
     /** Returns the operator's own memory, which is freed when the operator has finished or its task ends. */
     public MemoryContext getMemory() {
         return memory;
+    }
+
+    /** Returns the operator's temporary file, which is deleted when its memory is freed. */
+    public SpillChannel getSpillChannel() {
+        if (spillChannel == null) {
+            spillChannel = new SpillChannel(this);
+        }
+        return spillChannel;
     }
 
     public int getBatchSize() {
@@ -45,6 +57,14 @@ public final class OperatorContext {
         pendingIo.removeIf(CompletableFuture::isDone);
         pendingIo.add(result);
         return result;
+    }
+
+    /** Frees the memory and deletes the temporary file. No I/O may be running. */
+    void close() {
+        memory.close();
+        if (spillChannel != null) {
+            spillChannel.close();
+        }
     }
 
     /** Returns a future that completes, normally or not, when no I/O is running. */

@@ -26,7 +26,7 @@ public final class Pipeline {
         try {
             stages.add(new PipelineStage(factory.createOperator(context), context));
         } catch (RuntimeException e) {
-            context.getMemory().close();
+            context.close();
             throw e;
         }
     }
@@ -124,7 +124,7 @@ public final class Pipeline {
                 try {
                     operator.close();
                 } finally {
-                    context.getMemory().close();
+                    context.close();
                 }
                 return true;
             }));

@@ -37,10 +37,10 @@ public final class Task {
     private boolean operatorsCreated;
     private long backpressureNanos;
     private long blockedSinceNanos;
-    /** When the pipeline last did anything but wait for its sink. */
-    private long lastProgressNanos;
+    /** What the task last waited for in its sink, and since when the sink has been blocked without interruption. */
+    private CompletableFuture<?> sinkBlocker = CompletableFuture.completedFuture(null);
 
-    private boolean hasProgressed = true;
+    private long idleSinceNanos;
 
     private volatile boolean blockedBySink;
     private volatile boolean cancelled;
@@ -133,7 +133,7 @@ public final class Task {
             if (blocker != null && !blocker.isDone()) {
                 return pipeline.isBlockedBySink() ? handleBackpressure(blocker) : blocker;
             }
-            hasProgressed |= blocker == null;
+
         } while (!pipeline.isFinished() && !cancelled && mayContinue.getAsBoolean());
         return null;
     }
@@ -141,16 +141,16 @@ public final class Task {
     private CompletableFuture<?> handleBackpressure(CompletableFuture<?> blocker) {
         blockedSinceNanos = System.nanoTime();
         blockedBySink = true;
-        if (hasProgressed) {
-            hasProgressed = false;
-            lastProgressNanos = blockedSinceNanos;
+        if (sinkBlocker.isDone()) {
+            idleSinceNanos = blockedSinceNanos;
         }
-        boolean isConsumerIdle = blockedSinceNanos - lastProgressNanos >= IDLE_NANOS;
+        sinkBlocker = blocker;
+        boolean isConsumerIdle = blockedSinceNanos - idleSinceNanos >= IDLE_NANOS;
         if (isConsumerIdle) {
             fragment.queryMemory().releaseMinimum();
         }
         if (backpressureNanos
-                < (fragment.memory().getPool().isScarce() ? SHORT_BACKPRESSURE_NANOS : LONG_BACKPRESSURE_NANOS)) {
+                < (fragment.queryMemory().isScarce() ? SHORT_BACKPRESSURE_NANOS : LONG_BACKPRESSURE_NANOS)) {
             return blocker;
         }
         if (isConsumerIdle) {

@@ -1,19 +1,16 @@
 package dev.zaffre.memory;
 
-import java.time.Duration;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +35,14 @@ public final class MemoryArbiter {
     /** The fraction of the pool beyond which the minimum memory of the tasks makes the node ask for fewer of them. */
     private static final double FEW_TASKS_THRESHOLD = 0.15;
 
+    /** Memory counts as scarce for this many ticks after a rejection. */
+    private static final int SCARCE_TICK_COUNT = 20;
+
     private final MemoryPool pool;
     private final QueryGroup allUsers = new QueryGroup();
     private final AtomicLong interactiveBytes = new AtomicLong();
     private final AtomicLong tickCount = new AtomicLong();
+    private volatile long scarcityEndTick;
 
     /** The future that resumes each paused query, oldest query first. */
     @GuardedBy("this")
@@ -68,12 +69,14 @@ public final class MemoryArbiter {
         if (user.getQueryCount() > 0 && user.getReservedBytes() + byteCount > fraction * workload.memoryLimit()) {
             throw createBusyException(describeUserLimit(workload));
         }
-        // Others cannot use their reservations beyond their ceiling, so those do not count against the interactive reserve.
-        double maxReservedBytes = PressureThreshold.CEILING.aboveShare * pool.getLimit();
-        double committedBytes = Math.max(pool.getUsedBytes(), Math.min(maxReservedBytes, allUsers.getReservedBytes()));
+        // Others cannot use their reservations beyond their ceiling, so those do not count against the interactive
+        // reserve.
+        long maxReservedBytes = (long) (PressureThreshold.CEILING.aboveShare * pool.getLimit());
+        long committedBytes = Math.max(pool.getUsedBytes(), Math.min(maxReservedBytes, allUsers.getReservedBytes()));
         if (allUsers.getQueryCount() > 0
                 && committedBytes + byteCount > fraction * pool.getLimit()
                 && !(isWithinShare && fitsInteractiveReserve(workload, byteCount))) {
+            scarcityEndTick = tickCount.get() + SCARCE_TICK_COUNT;
             throw createBusyException(describePoolLimit());
         }
     }
@@ -82,7 +85,14 @@ public final class MemoryArbiter {
     public synchronized QueryMemory openQuery(Workload workload, int addedTaskCount) {
         QueryGroup user = allUsers.getChild(workload.user());
         QueryGroup application = getApplication(user, workload);
-        QueryMemory query = new QueryMemory(this, workload, user, application, nextSequence++, addedTaskCount, computeMinimumBytes(workload, application, addedTaskCount));
+        QueryMemory query = new QueryMemory(
+                this,
+                workload,
+                user,
+                application,
+                nextSequence++,
+                addedTaskCount,
+                computeMinimumBytes(workload, application, addedTaskCount));
         application.addQueryCount(1);
         taskCount += addedTaskCount;
         setReservation(query, query.getNeededBytes());
@@ -100,8 +110,13 @@ public final class MemoryArbiter {
             long freedBytes = 0;
             for (QueryMemory query : resumptions.descendingKeySet()) {
                 query.pausedTickCount.incrementAndGet();
-                if (query.sequence > oldest.sequence && query.isCheapToRestart() && exceedsLimits(PressureThreshold.REJECT, query, -freedBytes)) {
-                    query.abortCause = createBusyException(exceedsPoolLimit(PressureThreshold.REJECT, query, 0) ? describePoolLimit() : describeUserLimit(query.workload));
+                if (query.sequence > oldest.sequence
+                        && query.isCheapToRestart()
+                        && exceedsLimits(PressureThreshold.REJECT, query, -freedBytes)) {
+                    query.abortCause = createBusyException(
+                            exceedsPoolLimit(PressureThreshold.REJECT, query, 0)
+                                    ? describePoolLimit()
+                                    : describeUserLimit(query.workload));
                     freedBytes += query.getContext().getUsedBytes();
                 }
             }
@@ -121,9 +136,15 @@ public final class MemoryArbiter {
                 && allUsers.getReservedBytes() > pool.getLimit() * FEW_TASKS_THRESHOLD;
     }
 
-    long getTickCount() { return tickCount.get(); }
+    boolean isScarce() {
+        return pool.isScarce() || tickCount.get() < scarcityEndTick;
+    }
 
- MemoryPool getPool() {
+    long getTickCount() {
+        return tickCount.get();
+    }
+
+    MemoryPool getPool() {
         return pool;
     }
 
@@ -140,7 +161,8 @@ public final class MemoryArbiter {
             throw createCeilingException(
                     neededBytes, workload.memoryLimit(), query.user.getQueryCount(), describeUserLimit(workload));
         }
-        boolean yields = allUsers.getQueryCount() > 1 && query.isCheapToRestart() && !query.mayExceedPauseThreshold; if (exceedsPoolLimit(yields ? PressureThreshold.ABORT : PressureThreshold.CEILING, query, addedBytes)) {
+        boolean yields = allUsers.getQueryCount() > 1 && query.isCheapToRestart() && !query.mayExceedPauseThreshold;
+        if (exceedsPoolLimit(yields ? PressureThreshold.ABORT : PressureThreshold.CEILING, query, addedBytes)) {
             throw createCeilingException(neededBytes, pool.getLimit(), allUsers.getQueryCount(), describePoolLimit());
         }
     }
@@ -150,7 +172,8 @@ public final class MemoryArbiter {
     CompletableFuture<?> updateReservation(QueryMemory query) {
         synchronized (this) {
             long neededBytes = query.getNeededBytes();
-            if (neededBytes > query.reservedBytes) { query.application.peakQueryBytes = Math.max(query.application.peakQueryBytes, neededBytes);
+            if (neededBytes > query.reservedBytes) {
+                query.application.peakQueryBytes = Math.max(query.application.peakQueryBytes, neededBytes);
                 if (!exceedsLimits(PressureThreshold.PAUSE, query, 0)) {
                     query.mayExceedPauseThreshold = false;
                 } else if (!query.mayExceedPauseThreshold) {
@@ -179,7 +202,9 @@ public final class MemoryArbiter {
             for (var iterator = resumptions.entrySet().iterator(); iterator.hasNext(); ) {
                 var entry = iterator.next();
                 QueryMemory query = entry.getKey();
-                if (query.mayExceedPauseThreshold || query.abortCause != null || query.getContext().getUsedBytes() <= query.reservedBytes
+                if (query.mayExceedPauseThreshold
+                        || query.abortCause != null
+                        || query.getContext().getUsedBytes() <= query.reservedBytes
                         || !exceedsLimits(PressureThreshold.PAUSE, query, 0)) {
                     due.add(entry.getValue());
                     iterator.remove();
@@ -193,13 +218,15 @@ public final class MemoryArbiter {
     private void setReservation(QueryMemory query, long byteCount) {
         long addedBytes = byteCount - query.reservedBytes;
         query.reservedBytes = byteCount;
-        query.application.addReservedBytes(addedBytes); interactiveBytes.addAndGet(query.workload.interactive() ? addedBytes : 0);
+        query.application.addReservedBytes(addedBytes);
+        interactiveBytes.addAndGet(query.workload.interactive() ? addedBytes : 0);
     }
 
     /** A query that is alone under a limit has nothing to wait for. */
     private boolean exceedsLimits(PressureThreshold threshold, QueryMemory query, long addedBytes) {
         return (allUsers.getQueryCount() > 1 && exceedsPoolLimit(threshold, query, addedBytes))
-                || (query.user.getQueryCount() > 1 && query.exceedsUserLimit(getFraction(threshold, query, addedBytes), addedBytes));
+                || (query.user.getQueryCount() > 1
+                        && query.exceedsUserLimit(getFraction(threshold, query, addedBytes), addedBytes));
     }
 
     private boolean exceedsPoolLimit(PressureThreshold threshold, QueryMemory query, long addedBytes) {
@@ -213,12 +240,12 @@ public final class MemoryArbiter {
     }
 
     private boolean fitsInteractiveReserve(Workload workload, long addedBytes) {
-        return workload.interactive()
-                && interactiveBytes.get() + addedBytes <= INTERACTIVE_RESERVE * pool.getLimit();
+        return workload.interactive() && interactiveBytes.get() + addedBytes <= INTERACTIVE_RESERVE * pool.getLimit();
     }
 
     private boolean isWithinShare(QueryMemory query, long addedBytes) {
-        return query.getContext().getUsedBytes() + Math.max(0, addedBytes) <= computeFairShare(query.application, query.application.getQueryCount());
+        return query.getContext().getUsedBytes() + Math.max(0, addedBytes)
+                <= computeFairShare(query.application, query.application.getQueryCount());
     }
 
     private double computeFairShare(QueryGroup application, int queryCount) {
@@ -242,7 +269,10 @@ public final class MemoryArbiter {
      */
     private long computeMinimumBytes(Workload workload, QueryGroup application, int queryTaskCount) {
         return Math.min(
-                Math.clamp(application.peakQueryBytes, queryTaskCount * MIN_BYTES_PER_TASK, queryTaskCount * MAX_BYTES_PER_TASK),
+                Math.clamp(
+                        application.peakQueryBytes,
+                        queryTaskCount * MIN_BYTES_PER_TASK,
+                        queryTaskCount * MAX_BYTES_PER_TASK),
                 Math.min(pool.getLimit(), workload.memoryLimit()) / 2);
     }
 

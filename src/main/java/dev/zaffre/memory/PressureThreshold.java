@@ -10,8 +10,8 @@ enum PressureThreshold {
     REJECT(0.7, 0.75, 0.97),
     /** A query whose memory has grown is paused. */
     PAUSE(0.78, 0.82, 0.98),
- /** An allocation fails if its query has done little work. */
- ABORT(0.86, 0.86, 1),
+    /** An allocation fails if its query has done little work. */
+    ABORT(0.86, 0.86, 1),
     /** An allocation fails. */
     CEILING(0.9, 0.9, 1);
 

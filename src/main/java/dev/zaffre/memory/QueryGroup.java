@@ -1,10 +1,11 @@
 package dev.zaffre.memory;
 
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A node of the tree by which a {@link MemoryArbiter} divides memory: users, then interactive and batch work, then
  * applications. It changes only under the arbiter's lock, and any thread may read its totals.

@@ -1,9 +1,9 @@
 package dev.zaffre.memory;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.common.Workload;
+import dev.zaffre.common.ZaffreException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The memory of one query on one node, and its reservation with the node's {@link MemoryArbiter}. Thread-safe. */
@@ -13,32 +13,40 @@ public final class QueryMemory implements AutoCloseable {
 
     /** A query is cheap to restart for this many ticks of the arbiter, and for some more for each tick that it was paused. */
     private static final int YOUNG_TICK_COUNT = 10;
+
     private static final int YOUNG_TICKS_PER_PAUSED_TICK = 4;
 
     final Workload workload;
-    final QueryGroup user; final QueryGroup application;
+    final QueryGroup user;
+    final QueryGroup application;
     final long sequence;
     final int taskCount;
     final AtomicLong pausedTickCount = new AtomicLong();
- /** These three are written under the arbiter's lock. */
+    /** These three are written under the arbiter's lock. */
     volatile long reservedBytes;
 
-    volatile boolean mayExceedPauseThreshold; volatile @Nullable ZaffreException abortCause;
+    volatile boolean mayExceedPauseThreshold;
+    volatile @Nullable ZaffreException abortCause;
 
     private final MemoryArbiter arbiter;
     private final MemoryContext context;
-    private final long openingTick; private volatile long minimumBytes; private volatile boolean mayHaveDeliveredRows;
+    private final long openingTick;
+    private volatile long minimumBytes;
+    private volatile boolean mayHaveDeliveredRows;
 
     QueryMemory(
             MemoryArbiter arbiter,
             Workload workload,
-            QueryGroup user, QueryGroup application,
+            QueryGroup user,
+            QueryGroup application,
             long sequence,
             int taskCount,
             long minimumBytes) {
         this.arbiter = arbiter;
         this.workload = workload;
-        this.user = user; this.application = application; openingTick = arbiter.getTickCount();
+        this.user = user;
+        this.application = application;
+        openingTick = arbiter.getTickCount();
         this.sequence = sequence;
         this.taskCount = taskCount;
         this.minimumBytes = minimumBytes;
@@ -51,8 +59,17 @@ public final class QueryMemory implements AutoCloseable {
 
     /** Returns the future to wait for if the query has grown while memory is short. A task calls it before each step. It throws BUSY if the arbiter has aborted the query. */
     public @Nullable CompletableFuture<?> getBlocker() {
-        ZaffreException cause = abortCause; if (cause != null) { throw cause; } long surplusBytes = reservedBytes - Math.max(minimumBytes, context.getUsedBytes());
+        ZaffreException cause = abortCause;
+        if (cause != null) {
+            throw cause;
+        }
+        long surplusBytes = reservedBytes - Math.max(minimumBytes, context.getUsedBytes());
         return surplusBytes >= 0 && surplusBytes <= 2 * RESERVATION_MARGIN ? null : arbiter.updateReservation(this);
+    }
+
+    /** Returns whether other queries need the memory that this one can release. */
+    public boolean isScarce() {
+        return arbiter.isScarce() || exceedsUserLimit(PressureThreshold.SHRINK_BUFFERS.aboveShare, 0);
     }
 
     /** Reduces the reservation to the used bytes, because the query's consumer is idle. */
@@ -76,7 +93,9 @@ public final class QueryMemory implements AutoCloseable {
     }
 
     boolean isCheapToRestart() {
-        return !mayHaveDeliveredRows && arbiter.getTickCount() - openingTick <= YOUNG_TICK_COUNT + YOUNG_TICKS_PER_PAUSED_TICK * pausedTickCount.get();
+        return !mayHaveDeliveredRows
+                && arbiter.getTickCount() - openingTick
+                        <= YOUNG_TICK_COUNT + YOUNG_TICKS_PER_PAUSED_TICK * pausedTickCount.get();
     }
 
     long getNeededBytes() {

@@ -98,6 +98,26 @@ class SmallLimitsIT {
     }
 
     @Test
+    void aSortWithAnIdleClientReleasesItsMemoryAndThenDeliversEveryRow() throws IOException {
+        List<String> rows = new ArrayList<>();
+        try (Query query = submit(EXPORT + "ORDER BY s.sale_id")) {
+            appendPage(query, rows, 1);
+            Polling.waitUntil(
+                    "the workers and the root hold next to no memory",
+                    () -> cluster.sumMetric(WORKER, "zaffre_query_memory_bytes")
+                                    + cluster.sumMetric(COORDINATOR, "zaffre_root_memory_bytes")
+                            < 64 << 10);
+            assertThat(cluster.sumMetric(WORKER, "zaffre_active_tasks")).isPositive();
+            QueryRows.appendRemainingPages(query, rows);
+        }
+        assertThat(countAscendingRows(rows.stream()
+                        .map(row -> row.substring(0, row.indexOf(',') + 1))
+                        .toList()))
+                .isEqualTo(SALE_COUNT)
+                .isEqualTo(rows.size());
+    }
+
+    @Test
     void everyAdmittedQueryOfManyClientsFinishes() throws Exception {
         Callable<Integer> runQuery =
                 () -> fetchAllOnceAdmitted("SELECT * FROM sales LIMIT 3000").size();

@@ -1,6 +1,5 @@
 package dev.zaffre.memory;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,8 @@ class MemoryArbiterTest {
     void ofQueriesThatWaitForEachOtherTheOldestGoesOnToTheCeiling() {
         QueryMemory older = openQuery(ANALYST, 40);
         QueryMemory younger = openQuery(ANALYST, 42);
-        younger.markEmitting(); older.getContext().addExternalBytes(2 * MEGABYTE);
+        younger.markEmitting();
+        older.getContext().addExternalBytes(2 * MEGABYTE);
         CompletableFuture<?> youngerBlocker = younger.getBlocker();
         assertThat(older.getBlocker()).isNotDone();
 
@@ -76,7 +77,8 @@ class MemoryArbiterTest {
 
     @Test
     void theYoungestPausedQueriesAreAbortedUntilTheOthersHaveRoom() {
-        List<QueryMemory> queries = Stream.generate(() -> arbiter.openQuery(ANALYST, 1)).limit(10).toList();
+        List<QueryMemory> queries =
+                Stream.generate(() -> arbiter.openQuery(ANALYST, 1)).limit(10).toList();
         queries.forEach(query -> query.getContext().addExternalBytes(17 * MEGABYTE / 2));
         queries.forEach(query -> assertThat(query.getBlocker()).isNotDone());
 
@@ -91,7 +93,8 @@ class MemoryArbiterTest {
     @Test
     void anApplicationThatFillsThePoolLeavesRoomForAnotherOfTheSameUserAndClass() {
         Workload sort = new Workload(DASHBOARD.user(), "analysts", 1, Long.MAX_VALUE, 1, true, 0);
-        for (int index = 0; index < 30; index++) { openQuery(sort, 3);
+        for (int index = 0; index < 30; index++) {
+            openQuery(sort, 3);
         }
         assertFailure(() -> arbiter.checkAdmission(sort, 2), ErrorCode.BUSY, "worker.memory_limit");
         arbiter.checkAdmission(DASHBOARD, 2);

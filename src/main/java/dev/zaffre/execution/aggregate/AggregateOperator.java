@@ -92,11 +92,6 @@ abstract class AggregateOperator implements Operator {
         }
     }
 
-    @Override
-    public final void close() {
-        file.close();
-    }
-
     /** Returns what {@link #advance} waits for, if anything. */
     @Nullable
     CompletableFuture<?> findSpillBlocker() {

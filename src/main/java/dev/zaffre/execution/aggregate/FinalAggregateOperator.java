@@ -37,7 +37,8 @@ final class FinalAggregateOperator extends AggregateOperator {
     }
 
     @Override
-    void finishTable() { context.getFragment().queryMemory().markEmitting();
+    void finishTable() {
+        context.getFragment().queryMemory().markEmitting();
         if (table == null && aggregation.keys().isEmpty()) {
             table = new GroupTable(format, seed, context);
         }

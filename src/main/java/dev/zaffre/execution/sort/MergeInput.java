@@ -5,6 +5,7 @@ import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.RewindableSource;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,17 @@ final class MergeInput {
     @Nullable
     CompletableFuture<?> getBlocker() {
         return source.getBlocker();
+    }
+
+    /** Gives the unmerged rows back to the source, if that can take them, and frees what both hold. */
+    void releaseBuffers() {
+        if (!closed && source instanceof RewindableSource rewindable) {
+            rewindable.rewindRows(batch.rowCount() - nextRow);
+            rewindable.releaseBuffers();
+            flatColumns.forEach(ScratchVector::release);
+            batch = NO_ROWS;
+            nextRow = 0;
+        }
     }
 
     void close() {

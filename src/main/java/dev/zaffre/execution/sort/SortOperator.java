@@ -77,7 +77,8 @@ final class SortOperator implements Operator {
 
     @Override
     public void finishInput() {
-        inputFinished = true; context.getFragment().queryMemory().markEmitting();
+        inputFinished = true;
+        context.getFragment().queryMemory().markEmitting();
         if (buffer.getRowCount() > 0) {
             startDrain(runs.isEmpty() ? Destination.OUTPUT : Destination.RUN);
         }
@@ -128,11 +129,6 @@ final class SortOperator implements Operator {
         if (output != null) {
             output.releaseBuffers();
         }
-    }
-
-    @Override
-    public void close() {
-        file.close();
     }
 
     /** Accounts the memory for sorting the rows now, so that other tasks do not take it. */

@@ -89,6 +89,15 @@ public final class SortedMerge implements SourceOperator {
     }
 
     @Override
+    public void releaseBuffers() {
+        columns.forEach(ScratchVector::release);
+        for (MergeInput input : inputs) {
+            input.releaseBuffers();
+        }
+        tree = null;
+    }
+
+    @Override
     public void close() {
         for (MergeInput input : inputs) {
             input.close();

@@ -45,7 +45,7 @@ public final class FrameQueue implements AutoCloseable {
 
     public FrameQueue(OperatorContext context) {
         memory = context.getMemory();
-        channel = new SpillChannel(context);
+        channel = context.getSpillChannel();
     }
 
     /** Appends a copy of {@code frame}. */
@@ -117,12 +117,11 @@ public final class FrameQueue implements AutoCloseable {
         return true;
     }
 
-    /** Frees the frames and deletes the file. No I/O may be running. */
+    /** Frees the frames. No I/O may be running. */
     @Override
     public void close() {
         entries.forEach(this::freeFrame);
         entries.clear();
-        channel.close();
     }
 
     private void startWrite(List<Entry> written) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * A temporary file of encoded frames, accounted to the node's {@link dev.zaffre.memory.SpillSpace}. It is created by the first write, and
  * deleted when it is closed or the process ends. I/O runs on other threads.
  */
-final class SpillChannel implements AutoCloseable {
+public final class SpillChannel implements AutoCloseable {
     private final OperatorContext context;
     private final SpillSpace.Account account;
     private long size;
@@ -34,7 +34,7 @@ final class SpillChannel implements AutoCloseable {
     @GuardedBy("this")
     private @Nullable FileChannel channel;
 
-    SpillChannel(OperatorContext context) {
+    public SpillChannel(OperatorContext context) {
         this.context = context;
         account = context.getFragment().spillAccount();
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The temporary file of one operator, which holds any number of {@link SpillRun}s. No method waits: I/O runs on other
  * threads, and a later call throws its failure.
  */
-public final class SpillFile implements AutoCloseable {
+public final class SpillFile {
     /** Bounds the memory of a reader, of which a merge has many. */
     private static final int MAX_FRAME_ROW_COUNT = 2048;
 
@@ -37,7 +37,7 @@ public final class SpillFile implements AutoCloseable {
     public SpillFile(List<Type> types, OperatorContext context) {
         this.types = types;
         this.context = context;
-        channel = new SpillChannel(context);
+        channel = context.getSpillChannel();
     }
 
     /** Returns whether few enough writes are pending to start another. */
@@ -80,19 +80,9 @@ public final class SpillFile implements AutoCloseable {
         return new SpillReader(channel, run, types, context.getMemory());
     }
 
-    /** Deletes the file. No I/O may be running. */
-    @Override
-    public void close() {
-        channel.close();
-    }
-
     /** Returns whether a spill of {@code byteCount} that could be left out is unlikely to fail. */
     public boolean hasRoomFor(long byteCount) {
         return channel.hasRoomFor(byteCount);
-    }
-
-    SpillChannel getChannel() {
-        return channel;
     }
 
     private WriteScratch getScratch() {

@@ -21,7 +21,8 @@ final class FrameQueueTest {
             OperatorContext context = new OperatorContext(harness.getFragment());
             BatchEncoder encoder = new BatchEncoder(harness.getFragment().memory());
             ArrayDeque<byte[]> expectedFrames = new ArrayDeque<>();
-            try (FrameQueue queue = new FrameQueue(context)) {
+            try (SpillChannel _ = context.getSpillChannel();
+                    FrameQueue queue = new FrameQueue(context)) {
                 for (int step = 0; step < 200; step++) {
                     int action = random.nextInt(8);
                     if (action < 4 || expectedFrames.isEmpty()) {

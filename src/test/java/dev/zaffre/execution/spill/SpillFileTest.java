@@ -34,16 +34,19 @@ final class SpillFileTest {
 
     private OperatorHarness harness;
     private SpillFile file;
+    private SpillChannel spillChannel;
 
     @BeforeEach
     void createFile() {
         harness = new OperatorHarness(4096, SpillHarness.MEMORY_LIMIT, directory);
-        file = new SpillFile(TYPES, new OperatorContext(harness.getFragment()));
+        OperatorContext context = new OperatorContext(harness.getFragment());
+        file = new SpillFile(TYPES, context);
+        spillChannel = context.getSpillChannel();
     }
 
     @AfterEach
     void closeFile() {
-        file.close();
+        spillChannel.close();
         harness.close();
     }
 
@@ -66,7 +69,7 @@ final class SpillFileTest {
         for (int row = 0; row < 30; row += 10) {
             writeRows(row, row + 10, run);
         }
-        FileChannel channel = file.getChannel().openChannel();
+        FileChannel channel = spillChannel.openChannel();
         ByteBuffer content = ByteBuffer.allocate((int) channel.size());
         channel.read(content, 0);
 
@@ -82,14 +85,14 @@ final class SpillFileTest {
     void truncatedFileIsDataCorrupt() throws IOException {
         SpillRun run = new SpillRun();
         writeRows(0, 100, run);
-        file.getChannel().openChannel().truncate(file.getChannel().openChannel().size() / 2);
+        spillChannel.openChannel().truncate(spillChannel.openChannel().size() / 2);
 
         assertThatThrownBy(() -> readRows(run)).hasMessageContaining("the file ends at offset");
     }
 
     @Test
     void failedWriteNamesTheDirectoryAndTheCause() throws IOException {
-        file.getChannel().openChannel().close();
+        spillChannel.openChannel().close();
 
         assertThatThrownBy(() -> writeRows(0, 100, new SpillRun()))
                 .isInstanceOf(ZaffreException.class)
@@ -100,9 +103,9 @@ final class SpillFileTest {
     @Timeout(30)
     void closeDeletesTheFile() throws IOException {
         writeRows(0, 100, new SpillRun());
-        FileChannel channel = file.getChannel().openChannel();
+        FileChannel channel = spillChannel.openChannel();
 
-        file.close();
+        spillChannel.close();
 
         while (channel.isOpen()) {
             Thread.yield();
