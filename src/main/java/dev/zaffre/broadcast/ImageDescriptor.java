@@ -26,7 +26,7 @@ public record ImageDescriptor(
     private static final int MAX_COLUMN_OVERHEAD = 1 << 16;
 
     /** Returns the columns, followed by the index. */
-    List<SectionDescriptor> listSections() {
+    public List<SectionDescriptor> listSections() {
         List<SectionDescriptor> sections = new ArrayList<>(columns);
         sections.add(index);
         return sections;

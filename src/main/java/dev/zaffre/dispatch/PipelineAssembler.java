@@ -1,5 +1,6 @@
 package dev.zaffre.dispatch;
 
+import com.google.common.collect.Iterables;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.exchange.AttemptExchanges;
@@ -78,6 +79,11 @@ final class PipelineAssembler {
                 .skip(firstStepIndex)
                 .map(this::createFactory)
                 .forEach(sharedFactories::add);
+        int aggregationIndex = Iterables.indexOf(sharedFactories, AggregateFactory.class::isInstance);
+        if (aggregationIndex > 0 && sharedFactories.getFirst() instanceof ScanStep scan) {
+            sharedFactories.set(aggregationIndex, scan.adaptFirstAggregation((AggregateFactory)
+                    sharedFactories.get(aggregationIndex)));
+        }
     }
 
     /** Returns the factories of task {@code taskIndex}, from its source to its sink. */

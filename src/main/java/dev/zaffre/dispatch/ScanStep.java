@@ -1,6 +1,7 @@
 package dev.zaffre.dispatch;
 
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.aggregate.AggregateFactory;
 
 /** The scan of a task group, which may also do the work of the steps that follow it. */
 public interface ScanStep extends OperatorFactory {
@@ -9,4 +10,7 @@ public interface ScanStep extends OperatorFactory {
 
     /** Returns the splits whose every row has been emitted. */
     int getCompletedSplitCount();
+
+    /** Returns the factory for the chain's first aggregation, which may add the cached results of splits that the scan skips. */
+    OperatorFactory adaptFirstAggregation(AggregateFactory aggregation);
 }

@@ -79,6 +79,12 @@ public final class MemoryContext implements AutoCloseable {
         }
     }
 
+    public Buffer allocateCopy(Buffer source) {
+        Buffer copy = allocate(source.size());
+        source.copyTo(0, copy, 0, source.size());
+        return copy;
+    }
+
     public Buffer allocateZeroed(long size) {
         Buffer buffer = allocate(size);
         buffer.fill((byte) 0);

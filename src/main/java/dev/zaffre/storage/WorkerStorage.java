@@ -7,9 +7,7 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.memory.MemoryPool;
-import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.StorageDirectory;
@@ -21,12 +19,9 @@ import dev.zaffre.storage.replica.StorageMessages.QueryCount;
 import dev.zaffre.storage.replica.StorageMessages.Sample;
 import dev.zaffre.storage.replica.StorageMessages.SampleRequest;
 import dev.zaffre.storage.scan.ColumnCache;
-import dev.zaffre.storage.scan.DerivedColumn;
 import dev.zaffre.storage.scan.DerivedStore;
-import dev.zaffre.storage.scan.ScanFactory;
 import dev.zaffre.storage.scan.ScanResources;
 import dev.zaffre.storage.scan.ScanSplit;
-import dev.zaffre.storage.scan.TopNThreshold;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
@@ -36,7 +31,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 
 /** The tables on one worker: its copies of files, their repair, and scans through the column cache. */
 public final class WorkerStorage implements AutoCloseable {
@@ -104,17 +98,15 @@ public final class WorkerStorage implements AutoCloseable {
     }
 
     /**
-     * Returns the scan of {@code splits}. If a copy is missing or damaged, its tasks throw DATA_UNAVAILABLE or
-     * DATA_CORRUPT after the coordinators have learned that this worker no longer holds the file.
+     * Returns a view that finds the copy of each of {@code splits} on access. If a copy is missing or damaged, a scan throws
+     * DATA_UNAVAILABLE or DATA_CORRUPT after the coordinators have learned that this worker no longer holds the file.
      */
-    public ScanFactory createScanFactory(
-            PlanNode.Scan scan,
-            List<DerivedColumn> derivedColumns,
-            @Nullable TopNThreshold threshold,
-            List<Split> splits,
-            FragmentContext fragment) {
-        return new ScanFactory(
-                scan, derivedColumns, threshold, Lists.transform(splits, this::resolveSplit), fragment, scanResources);
+    public List<ScanSplit> resolveSplits(List<Split> splits) {
+        return Lists.transform(splits, this::resolveSplit);
+    }
+
+    public ScanResources getScanResources() {
+        return scanResources;
     }
 
     /**

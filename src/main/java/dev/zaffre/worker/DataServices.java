@@ -8,5 +8,11 @@ import dev.zaffre.storage.WorkerStorage;
  * The sources of data that a worker's tasks read.
  *
  * @param usesJoinIndexes whether a scan absorbs its joins; see {@link JoinedScan}
+ * @param cachesAggregates whether the partial aggregates of splits are cached
  */
-record DataServices(WorkerStorage storage, ImageStore images, LookupService lookups, boolean usesJoinIndexes) {}
+record DataServices(
+        WorkerStorage storage,
+        ImageStore images,
+        LookupService lookups,
+        boolean usesJoinIndexes,
+        boolean cachesAggregates) {}

@@ -130,6 +130,11 @@ public final class Worker implements Node {
                 () -> columnPool.getUsedBytes() + images.getAllocatedBytes() + lookups.getCachedBytes());
         WorkerStorage storage = new WorkerStorage(options, transport, columnPool, metrics);
         boolean isJoinIndexOn = configuration.get(WorkerSettings.JOIN_INDEX) == CacheMode.ON;
-        return new DataServices(storage, images, lookups, isJoinIndexOn);
+        return new DataServices(
+                storage,
+                images,
+                lookups,
+                isJoinIndexOn,
+                configuration.get(WorkerSettings.AGGREGATE_CACHE) == CacheMode.ON);
     }
 }

@@ -7,54 +7,49 @@ import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.aggregate.AggregateFactory;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.scan.ScanFactory;
+import dev.zaffre.storage.scan.ScanResources;
+import dev.zaffre.storage.scan.ScanSplit;
+import dev.zaffre.storage.scan.SplitAggregates;
 import dev.zaffre.storage.scan.TopNThreshold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The scan of a task group, with the joins that a {@link JoinedScan} absorbs. */
+/** The scan of a task group, with the joins that a {@link JoinedScan} absorbs and without the splits whose results are cached. */
 final class WorkerScan implements ScanStep {
-
     private final List<JoinIndex> indexes = new ArrayList<>();
+    private final List<Long> imageHashes = new ArrayList<>();
     private final ScanFactory factory;
+    private @Nullable SplitAggregates aggregates;
 
     WorkerScan(TaskGroup group, IntFunction<ImageDescriptor> images, DataServices services, FragmentContext fragment) {
         try {
-            factory = createFactory(group, images, services, fragment);
+            List<PlanNode> steps = group.root().listSteps();
+            JoinedScan scan = absorbJoins(steps, images, services, fragment);
+            List<PlanNode> laterSteps = steps.subList(getStepCount(), steps.size());
+            ScanResources resources = services.storage().getScanResources();
+            List<ScanSplit> splits =
+                    services.storage().resolveSplits(group.splits().scanned());
+            if (services.cachesAggregates()
+                    && skipProjections(laterSteps) instanceof PlanNode.Aggregate aggregate
+                    && aggregate.partial()) {
+                aggregates = new SplitAggregates(aggregate, imageHashes, splits, resources);
+                splits = aggregates.getUncachedSplits();
+            }
+            PlanNode.Scan joinedScan = scan.toScan();
+            TopNThreshold threshold = TopNThreshold.create(joinedScan, laterSteps);
+            factory = new ScanFactory(joinedScan, scan.getDerivedColumns(), threshold, splits, fragment, resources);
         } catch (RuntimeException e) {
-            indexes.forEach(JoinIndex::close);
+            closeInputs();
             throw e;
         }
-    }
-
-    /** Opens the {@link #indexes} of the joins that the scan absorbs. */
-    private ScanFactory createFactory(
-            TaskGroup group, IntFunction<ImageDescriptor> images, DataServices services, FragmentContext fragment) {
-        List<PlanNode> steps = group.root().listSteps();
-        JoinedScan scan = new JoinedScan((PlanNode.Scan) steps.getFirst());
-        for (PlanNode step : steps.subList(1, services.usesJoinIndexes() ? steps.size() : 1)) {
-            if (!(step instanceof PlanNode.BroadcastJoin join)
-                    || !JoinedScan.canAbsorb(join, images.apply(join.imageId()))) {
-                break;
-            }
-            ImageDescriptor image = images.apply(join.imageId());
-            Expression imageFilter = Expressions.combineConjuncts(JoinedScan.findImageConjuncts(join, image));
-            indexes.add(services.images().openJoinIndex(join, imageFilter, image, fragment));
-            scan.absorb(join, image, indexes.getLast());
-        }
-        PlanNode.Scan joinedScan = scan.toScan();
-        TopNThreshold threshold = TopNThreshold.create(joinedScan, steps.subList(getStepCount(), steps.size()));
-        return services.storage()
-                .createScanFactory(
-                        joinedScan,
-                        scan.getDerivedColumns(),
-                        threshold,
-                        group.splits().scanned(),
-                        fragment);
     }
 
     @Override
@@ -64,7 +59,12 @@ final class WorkerScan implements ScanStep {
 
     @Override
     public int getCompletedSplitCount() {
-        return factory.getCompletedSplitCount();
+        return factory.getCompletedSplitCount() + (aggregates == null ? 0 : aggregates.getCompletedSplitCount());
+    }
+
+    @Override
+    public OperatorFactory adaptFirstAggregation(AggregateFactory aggregation) {
+        return aggregates == null ? aggregation : aggregates.addCaching(aggregation);
     }
 
     @Override
@@ -75,7 +75,42 @@ final class WorkerScan implements ScanStep {
     @Override
     public void close() {
         factory.close();
+        closeInputs();
+    }
+
+    /** Opens the {@link #indexes} of the joins that the scan absorbs. */
+    private JoinedScan absorbJoins(
+            List<PlanNode> steps,
+            IntFunction<ImageDescriptor> images,
+            DataServices services,
+            FragmentContext fragment) {
+        JoinedScan scan = new JoinedScan((PlanNode.Scan) steps.getFirst());
+        for (PlanNode step : steps.subList(1, services.usesJoinIndexes() ? steps.size() : 1)) {
+            if (!(step instanceof PlanNode.BroadcastJoin join)
+                    || !JoinedScan.canAbsorb(join, images.apply(join.imageId()))) {
+                break;
+            }
+            ImageDescriptor image = images.apply(join.imageId());
+            Expression imageFilter = Expressions.combineConjuncts(JoinedScan.findImageConjuncts(join, image));
+            indexes.add(services.images().openJoinIndex(join, imageFilter, image, fragment));
+            image.listSections().forEach(section -> imageHashes.add(section.id().contentHash()));
+            scan.absorb(join, image, indexes.getLast());
+        }
+        return scan;
+    }
+
+    private static @Nullable PlanNode skipProjections(List<PlanNode> steps) {
+        return steps.stream()
+                .dropWhile(PlanNode.Project.class::isInstance)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void closeInputs() {
         indexes.forEach(JoinIndex::close);
+        if (aggregates != null) {
+            aggregates.close();
+        }
     }
 
     private Operator createAfterImages(List<JoinIndex> pending, OperatorContext context) {

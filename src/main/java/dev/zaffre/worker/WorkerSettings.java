@@ -25,7 +25,12 @@ public final class WorkerSettings {
             "worker.join_index",
             "Whether a worker stores, for each fact row, its dimension row and narrow dimension columns.",
             CacheMode.ON);
-    public static final List<Setting<?>> ALL = List.of(THREADS, MEMORY_LIMIT, CACHE_LIMIT, JOIN_INDEX);
+    public static final Setting<CacheMode> AGGREGATE_CACHE = Setting.ofEnum(
+            "worker.aggregate_cache",
+            "on or off: whether the column cache also holds the exact partial aggregates of splits, for queries that recur.",
+            CacheMode.ON);
+
+    public static final List<Setting<?>> ALL = List.of(THREADS, MEMORY_LIMIT, CACHE_LIMIT, JOIN_INDEX, AGGREGATE_CACHE);
 
     private WorkerSettings() {}
 }

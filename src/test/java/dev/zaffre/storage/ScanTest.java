@@ -163,9 +163,7 @@ class ScanTest {
             PlanNode.Scan scan = StorageCluster.createScan(snapshot, "t", null);
             List<Split> splits = snapshot.listSplits(scan);
             List<ScanFactory> queries = IntStream.range(0, 3)
-                    .mapToObj(_ -> cluster.getWorker(WORKER)
-                            .storage()
-                            .createScanFactory(scan, List.of(), null, splits, harness.getFragment()))
+                    .mapToObj(_ -> cluster.createScanFactory(WORKER, scan, splits, harness))
                     .toList();
             List<CompletableFuture<List<List<Object>>>> tasks = IntStream.range(0, 9)
                     .mapToObj(task -> CompletableFuture.supplyAsync(

@@ -219,9 +219,7 @@ final class StorageCluster implements AutoCloseable {
 
     List<List<Object>> runScan(String workerId, PlanNode.Scan scan, List<Split> splits, int batchSize) {
         try (OperatorHarness harness = new OperatorHarness(batchSize)) {
-            ScanFactory factory = getWorker(workerId)
-                    .storage()
-                    .createScanFactory(scan, List.of(), null, splits, harness.getFragment());
+            ScanFactory factory = createScanFactory(workerId, scan, splits, harness);
             try {
                 List<List<Object>> rows = harness.run(factory);
                 if (factory.getCompletedSplitCount() != splits.size()) {
@@ -274,6 +272,17 @@ final class StorageCluster implements AutoCloseable {
         for (Path path : listFiles(sourceId, "")) {
             Files.copy(path, target.resolve(path.getFileName()), StandardCopyOption.REPLACE_EXISTING);
         }
+    }
+
+    ScanFactory createScanFactory(String workerId, PlanNode.Scan scan, List<Split> splits, OperatorHarness harness) {
+        WorkerStorage storage = getWorker(workerId).storage();
+        return new ScanFactory(
+                scan,
+                List.of(),
+                null,
+                storage.resolveSplits(splits),
+                harness.getFragment(),
+                storage.getScanResources());
     }
 
     @Override

@@ -1,9 +1,11 @@
 package dev.zaffre.execution.aggregate;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.plan.PlanNode;
+import java.util.List;
 
 /** Runs {@link PlanNode.Aggregate}. Groups are emitted in no particular order. */
 public final class AggregateFactory implements OperatorFactory {
@@ -15,6 +17,15 @@ public final class AggregateFactory implements OperatorFactory {
         aggregation = new Aggregation(node.input().getOutputTypes(), node.keys(), node.calls(), node.getOutputTypes());
         partial = node.partial();
         combinesStreams = node.input() instanceof PlanNode.RemoteSource;
+    }
+
+    public List<Type> getOutputTypes() {
+        return aggregation.outputTypes();
+    }
+
+    /** Returns a partial aggregation whose input and output both have the form of this aggregation's output. */
+    public Operator createMergeOperator(OperatorContext context) {
+        return new PartialAggregateOperator(aggregation.createMerge(), true, context);
     }
 
     @Override

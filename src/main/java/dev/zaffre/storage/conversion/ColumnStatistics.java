@@ -1,6 +1,8 @@
 package dev.zaffre.storage.conversion;
 
 import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.LongBounds;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.plan.Expression.Literal;
@@ -16,6 +18,17 @@ public final class ColumnStatistics {
     private ColumnStatistics() {}
 
     public static ChunkStatistics compute(Vector vector, int rowCount) {
+        if (vector.getLayout() == Layout.LONG && vector.nulls() == null) {
+            Type type = vector.type();
+            LongBounds bounds = LongBounds.compute(vector.values(), rowCount);
+            return new ChunkStatistics(
+                    Literal.of(type, JavaValues.fromLong(type, bounds.minimum()))
+                            .text(),
+                    Literal.of(type, JavaValues.fromLong(type, bounds.maximum()))
+                            .text(),
+                    false,
+                    true);
+        }
         IntBinaryOperator order = RowOrdering.createComparator(vector);
         int minimumRow = -1;
         int maximumRow = -1;

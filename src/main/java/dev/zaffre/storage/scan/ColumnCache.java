@@ -137,7 +137,7 @@ public final class ColumnCache implements AutoCloseable {
         return entry;
     }
 
-    synchronized void releaseAll(List<Entry<?>> pinnedEntries) {
+    synchronized void releaseAll(List<? extends Entry<?>> pinnedEntries) {
         pinnedEntries.forEach(this::release);
     }
 

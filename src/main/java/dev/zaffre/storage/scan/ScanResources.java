@@ -1,6 +1,9 @@
 package dev.zaffre.storage.scan;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.Metrics;
+import java.time.Duration;
 
 /** What all the scans of a worker share. */
 public final class ScanResources implements AutoCloseable {
@@ -8,6 +11,7 @@ public final class ScanResources implements AutoCloseable {
     private static final int CACHE_BYTES_PER_SLOT = 16 << 10;
 
     private static final int DERIVATION_SLOT_COUNT = 1 << 19;
+    private static final int MAX_FINGERPRINT_COUNT = 10_000;
 
     final ColumnCache cache;
     final DerivedStore derivedStore;
@@ -16,7 +20,13 @@ public final class ScanResources implements AutoCloseable {
     /** Decides when a chunk enters the cache. */
     final DemandTable readDemand;
 
-    /** Decides when a derived column is computed for a whole split. */
+    /** By the fingerprint of {@link SplitAggregates}: whether the last result of a split was small enough to cache. */
+    final Cache<String, Boolean> hasSmallAggregates = CacheBuilder.newBuilder()
+            .maximumSize(MAX_FINGERPRINT_COUNT)
+            .expireAfterWrite(Duration.ofMinutes(1))
+            .build();
+
+    /** Decides when a derived column or a partial aggregate is computed for a whole split. */
     final DemandTable derivationDemand = new DemandTable(DERIVATION_SLOT_COUNT);
 
     /** Takes over {@code cache} and {@code derivedStore}. */

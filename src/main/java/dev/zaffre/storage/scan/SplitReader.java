@@ -124,8 +124,8 @@ final class SplitReader {
         /** Takes one step, and returns whether the condition has been applied to the whole split. */
         boolean applyCondition(SplitLoad load) {
             if (condition instanceof RangeTest test
-                    && load.getColumn(test.columnIndex()) instanceof StoredLoad column
-                    && column.isWithin(test.range())) {
+                    && load.getColumn(test.columnIndex()) instanceof StoredLoad stored
+                    && load.getSplit().isWithin(stored.column.column(), test.range())) {
                 return true;
             }
             if (!load.prepareColumns(columnIndexes)) {

@@ -2,15 +2,12 @@ package dev.zaffre.storage.scan;
 
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Vector;
-import dev.zaffre.execution.expression.LongRange;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.manifest.DataFile;
-import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.replica.LocalFile;
 import dev.zaffre.storage.segment.ByteSource;
 import dev.zaffre.storage.segment.Chunk;
 import dev.zaffre.storage.segment.ChunkEncoder;
-import dev.zaffre.storage.segment.SegmentLayout;
 import dev.zaffre.storage.segment.SegmentLayout.StoredChunk;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -22,16 +19,6 @@ final class StoredLoad extends ColumnLoad {
 
     StoredLoad(SplitLoad load, ScanColumn column) {
         super(load, column);
-    }
-
-    /** Returns whether the file's index shows that every row is within {@code range}. */
-    boolean isWithin(LongRange range) {
-        StoredChunk stored = findStoredChunk();
-        return stored != null
-                && !range.negated()
-                && !stored.hasNulls()
-                && stored.minimum() >= range.minimum()
-                && stored.maximum() <= range.maximum();
     }
 
     @Override
@@ -59,24 +46,10 @@ final class StoredLoad extends ColumnLoad {
         return chunk.hasDictionary() ? load.getDictionary(column.column()) : null;
     }
 
-    /** Returns the chunk of a segment file that has the column's values as the table represents them. */
-    private @Nullable StoredChunk findStoredChunk() {
-        ScanSplit split = load.getSplit();
-        FileIndex index = split.file().getIndex();
-        SegmentLayout segment = index.segment();
-        int columnIndex = index.findStoredColumn(split.indexInFile(), column.column());
-        return segment != null
-                        && columnIndex >= 0
-                        && FileIndex.haveSameRepresentation(
-                                index.getType(columnIndex), column.column().type())
-                ? segment.getChunk(split.indexInFile(), columnIndex)
-                : null;
-    }
-
     private CompletableFuture<Chunk> startRead(boolean whole) {
         ScanSplit split = load.getSplit();
         LocalFile file = split.file();
-        StoredChunk stored = findStoredChunk();
+        StoredChunk stored = split.findStoredChunk(column.column());
         if (stored != null) {
             ByteSource.Reader<Chunk> reader = createReader(stored.extent(), whole);
             try {

@@ -38,9 +38,7 @@ public final class Chunk {
     }
 
     public Chunk copyTo(MemoryContext targetMemory) {
-        Buffer copy = targetMemory.allocate(bytes.size());
-        bytes.copyTo(0, copy, 0, bytes.size());
-        return new Chunk(copy, targetMemory);
+        return new Chunk(targetMemory.allocateCopy(bytes), targetMemory);
     }
 
     public int getRowCount() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.BitPacking;
 import dev.zaffre.columnar.CommonStep;
+import dev.zaffre.columnar.LongBounds;
 import dev.zaffre.columnar.Packing;
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
@@ -108,16 +109,12 @@ public final class ChunkEncoder {
             clearBytes(bitmapAddress, block.getIntegersAddress());
             Packing.packFlags(flags.address(), count, bitmapAddress);
         }
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int row = 0; row < count; row++) {
-            minimum = Math.min(minimum, integers.getLong(row));
-            maximum = Math.max(maximum, integers.getLong(row));
-        }
-        long span = maximum - minimum;
+        LongBounds bounds = LongBounds.compute(integers, count);
+        long minimum = bounds.minimum();
+        long span = bounds.maximum() - minimum;
         long step = CommonStep.guessStep(integers, count, minimum, span);
         boolean hasStep = step > 1 && CommonStep.tryDivide(integers, count, minimum, span, step, quotients);
-        block.setBounds(minimum, maximum, hasStep ? step : 1);
+        block.setBounds(minimum, bounds.maximum(), hasStep ? step : 1);
         long endAddress = BitPacking.pack(
                 hasStep ? quotients : integers,
                 count,
