@@ -39,8 +39,8 @@ final class CacheLease implements AutoCloseable {
 
     Binding getBinding() {
         Binding current = binding;
-        boolean isOutdated = current.cache().getFreshness().isStaleAt(freshNanos)
-                || (current.checkedByCoordinator() && !isFresh(current.cache()));
+        boolean isOutdated =
+                isUnusable(current.cache()) || (current.checkedByCoordinator() && !isFresh(current.cache()));
         return isOutdated ? replaceBinding(current) : current;
     }
 
@@ -58,7 +58,7 @@ final class CacheLease implements AutoCloseable {
     private synchronized Binding replaceBinding(Binding outdatedBinding) {
         if (binding.equals(outdatedBinding)) {
             RowCache cache = binding.cache();
-            if (cache.getFreshness().isStaleAt(freshNanos)) {
+            if (isUnusable(cache)) {
                 cache = registry.acquireCache(projection, freshNanos);
                 retainedCaches.add(cache);
             }
@@ -72,5 +72,11 @@ final class CacheLease implements AutoCloseable {
         return freshness.hasOnlyVersions(checkedVersions)
                 ? new Binding(cache, CompletableFuture.completedFuture(true), true)
                 : new Binding(cache, freshness.checkVersions(freshNanos), false);
+    }
+
+    private boolean isUnusable(RowCache cache) {
+        boolean hasOtherColumns =
+                cache.getProjection().columns().size() > projection.columns().size();
+        return cache.getFreshness().isStaleAt(freshNanos) || (hasOtherColumns && !cache.isShareable());
     }
 }

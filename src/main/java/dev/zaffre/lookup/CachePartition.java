@@ -25,12 +25,12 @@ final class CachePartition {
         }
     }
 
-    private final long maxByteCount;
+    private final CachePartitions owner;
     private final List<Member> members = new ArrayList<>();
     private volatile boolean isBypassed;
 
-    CachePartition(long maxByteCount) {
-        this.maxByteCount = maxByteCount;
+    CachePartition(CachePartitions owner) {
+        this.owner = owner;
     }
 
     /** Returns whether a long rebuild holds the lock. Tasks then request their keys instead of blocking a thread. */
@@ -56,6 +56,7 @@ final class CachePartition {
     /** Grows a full table, at the expense of much larger ones if needed, or else evicts some of its entries. */
     void freeSpace(RowTable table) {
         long byteCount = table.getByteCount();
+        long maxByteCount = owner.raisePartitionLimit(getByteCount() + byteCount);
         shrinkTables(maxByteCount - byteCount, 2.5 * byteCount);
         double growthFactor = Math.min(2, 1 + (double) (maxByteCount - getByteCount()) / byteCount);
         if (growthFactor >= MIN_GROWTH_FACTOR) {
@@ -67,11 +68,11 @@ final class CachePartition {
 
     /** Restores the budget after strings were added. */
     void enforceBudget() {
-        shrinkTables(maxByteCount, 0);
+        shrinkTables(owner.raisePartitionLimit(getByteCount()), 0);
     }
 
     /** Shrinks tables that weigh more than {@code minWeight}, heaviest first, down to a total of {@code byteLimit}. */
-    private void shrinkTables(long byteLimit, double minWeight) {
+    void shrinkTables(long byteLimit, double minWeight) {
         while (getByteCount() > byteLimit) {
             long nowNanos = System.nanoTime();
             RowTable victim = null;

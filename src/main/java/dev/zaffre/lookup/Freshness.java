@@ -2,7 +2,9 @@ package dev.zaffre.lookup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.lookup.source.LookupSource;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,11 @@ final class Freshness {
     /** Returns whether every row that has arrived so far was current at {@code nanos} or later. */
     boolean isFreshAt(long nanos) {
         return creationNanos - nanos >= 0 || (confirmedNanos - nanos >= 0 && !isRetired);
+    }
+
+    /** Returns whether {@link #isFreshAt} is true, or the store has shown that it has versions which can make it so. */
+    synchronized boolean mayBeFreshAt(long nanos) {
+        return isFreshAt(nanos) || (!isRetired && Arrays.stream(versionsByShard).anyMatch(Objects::nonNull));
     }
 
     /** Returns whether {@link #isFreshAt} will never be true. */

@@ -1,12 +1,11 @@
 package dev.zaffre.lookup;
 
 import dev.zaffre.columnar.Batch;
-import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.expression.Predicate;
-import dev.zaffre.lookup.table.RowBlock;
+import dev.zaffre.lookup.table.LookupRows;
 import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns an input batch and its looked-up rows into the output of a lookup join. */
 final class JoinOutput {
     private final PlanNode.LookupJoin node;
-    private final int[] cacheColumnIndexes;
+
     private final @Nullable Predicate residual;
 
     /** These count the input's columns, then the lookup columns. */
@@ -30,12 +29,10 @@ final class JoinOutput {
     private final List<ScratchVector> residualColumns;
     private final List<ScratchVector> outputColumns;
     private int[] matchedRows = new int[0];
+    private int[] cacheColumnIndexes = new int[0];
 
-    /** {@code cacheColumns} are the columns of the packed rows, and include the lookup columns of {@code node}. */
-    JoinOutput(PlanNode.LookupJoin node, List<Column> cacheColumns, MemoryContext memory) {
+    JoinOutput(PlanNode.LookupJoin node, MemoryContext memory) {
         this.node = node;
-        cacheColumnIndexes =
-                node.lookupColumns().stream().mapToInt(cacheColumns::indexOf).toArray();
         List<Type> types = new ArrayList<>(node.input().getOutputTypes());
         outputIndexes = new ArrayList<>(node.probeOutputs());
         node.lookupOutputs().forEach(index -> outputIndexes.add(types.size() + index));
@@ -54,7 +51,9 @@ final class JoinOutput {
 
     /** Returns the output, which aliases both arguments and is valid until the next call; absent if it has no rows. */
     @Nullable
-    Batch joinRows(Batch input, RowBlock rows) {
+    Batch joinRows(Batch input, ProbeResult result) {
+        LookupRows rows = result.getRows();
+        cacheColumnIndexes = result.getCache().getProjection().findColumnIndexes(node.lookupColumns());
         int rowCount = input.rowCount();
         boolean isInner = node.joinType() == JoinType.INNER;
         int matchCount = isInner || residual != null ? selectFoundRows(rows) : rowCount;
@@ -71,7 +70,7 @@ final class JoinOutput {
 
     /** Returns {@code columnIndexes} of all rows if {@code count} is their number, or else of the matched rows. */
     private Batch readMatches(
-            Batch input, RowBlock rows, int count, List<Integer> columnIndexes, List<ScratchVector> targets) {
+            Batch input, LookupRows rows, int count, List<Integer> columnIndexes, List<ScratchVector> targets) {
         boolean readsAll = count == input.rowCount();
         List<Vector> columns = new ArrayList<>(columnIndexes.size());
         for (int index : columnIndexes) {
@@ -90,7 +89,7 @@ final class JoinOutput {
         return new Batch(count, columns, input.sourceId());
     }
 
-    private int selectFoundRows(RowBlock rows) {
+    private int selectFoundRows(LookupRows rows) {
         if (matchedRows.length < rows.getRowCount()) {
             matchedRows = new int[rows.getRowCount()];
         }
@@ -104,7 +103,7 @@ final class JoinOutput {
     }
 
     /** Narrows the matched rows. The residual sees found rows alone, so it raises no error for the others. */
-    private int applyResidual(Predicate predicate, Batch input, RowBlock rows, int foundCount) {
+    private int applyResidual(Predicate predicate, Batch input, LookupRows rows, int foundCount) {
         int count = predicate.select(readMatches(input, rows, foundCount, residualIndexes, residualColumns));
         int[] selectedIndexes = predicate.getRows();
         for (int index = 0; index < count; index++) {
@@ -113,7 +112,7 @@ final class JoinOutput {
         return count;
     }
 
-    private void clearUnmatchedRows(RowBlock rows, int matchCount) {
+    private void clearUnmatchedRows(LookupRows rows, int matchCount) {
         int matchIndex = 0;
         for (int row = 0; row < rows.getRowCount(); row++) {
             if (matchIndex < matchCount && matchedRows[matchIndex] == row) {

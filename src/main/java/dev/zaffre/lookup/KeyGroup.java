@@ -29,6 +29,7 @@ final class KeyGroup {
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final AtomicInteger unresolvedKeyCount = new AtomicInteger();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    private volatile int publishedKeyCount;
 
     /** Creates a group with one reference. It closes {@code memory}. */
     KeyGroup(long id, RowCache cache, boolean isInteractive, MemoryContext memory) {
@@ -57,6 +58,10 @@ final class KeyGroup {
         return keys.build();
     }
 
+    boolean hasKey(int keyIndex, long integerKey) {
+        return keyIndex < publishedKeyCount && keys.build().getLong(keyIndex) == integerKey;
+    }
+
     RowBlock getRows() {
         return rows;
     }
@@ -82,6 +87,10 @@ final class KeyGroup {
         }
         rows.reset(cache.getFormat(), keyCount);
         unresolvedKeyCount.set(keyCount);
+        publishedKeyCount = keyCount;
+        if (keyCount == 0) {
+            completion.complete(true);
+        }
     }
 
     /** Appends keys to a request and returns true, unless no query waits for them any more. */

@@ -57,7 +57,7 @@ final class LookupJoinOperator implements Operator {
         this.memory = context.getMemory();
         this.lease = lease;
         this.prober = new CacheProber(metrics, context.getFragment().cpuAccount());
-        this.output = new JoinOutput(node, getCache().getProjection().columns(), memory);
+        this.output = new JoinOutput(node, memory);
     }
 
     @Override
@@ -116,7 +116,7 @@ final class LookupJoinOperator implements Operator {
             emittedBatch = held;
             countQueuedBatch(held, -1);
             resolveRows(held.getProbeResult());
-            Batch batch = output.joinRows(held.getInput(), held.getProbeResult().getRows());
+            Batch batch = output.joinRows(held.getInput(), held.getProbeResult());
             if (batch != null) {
                 return batch;
             }
@@ -184,6 +184,13 @@ final class LookupJoinOperator implements Operator {
                 continue;
             }
             CompletableFuture<?> blocker = result.findBlocker();
+            if (blocker != null && blocker.isCompletedExceptionally()) {
+                // The failure may have ended the sharing of a cache with columns that this join does not read.
+                if (getCache().equals(binding.cache())) {
+                    ProbeResult.throwIfFailed(blocker);
+                }
+                continue;
+            }
             if (blocker != null || lease.isFresh(binding.cache())) {
                 return blocker;
             }
@@ -219,10 +226,7 @@ final class LookupJoinOperator implements Operator {
     }
 
     private void resolveRows(ProbeResult result) {
-        KeyGroup ownGroup = result.getOwnGroup();
-        if (ownGroup != null) {
-            prober.installGroup(result.getCache(), ownGroup);
-        }
+        prober.installRows(result);
         result.resolveRows();
     }
 

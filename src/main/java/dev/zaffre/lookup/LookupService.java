@@ -1,6 +1,5 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -15,7 +14,6 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -118,12 +116,8 @@ public final class LookupService implements AutoCloseable {
         return registry;
     }
 
-    /** Sorts the columns, so that queries share a cache whatever their column order. */
     private static Projection createProjection(PlanNode.LookupJoin node) {
-        List<Column> columns = node.lookupColumns().stream()
-                .distinct()
-                .sorted(Comparator.comparing(Column::name))
-                .toList();
-        return new Projection(node.tableName(), node.input().getOutputTypes().get(node.probeKey()), columns);
+        return new Projection(node.tableName(), node.input().getOutputTypes().get(node.probeKey()), List.of())
+                .withColumns(node.lookupColumns());
     }
 }

@@ -1,8 +1,10 @@
 package dev.zaffre.lookup;
 
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.table.LookupRows;
+import dev.zaffre.lookup.table.PackedLayout;
+import dev.zaffre.lookup.table.PackedRows;
 import dev.zaffre.lookup.table.RowBlock;
-import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,19 +14,22 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The looked-up row for each row of one batch. A row whose key is NULL stays EMPTY. In a PENDING row, the group id is
+ * The looked-up row for each row of one batch. A row whose key is NULL is never FOUND. In a PENDING row, the group id is
  * an index into this result's dependencies. Reusable; not thread-safe.
  */
 final class ProbeResult {
-    private final RowBlock rows;
+    private final RowBlock rowBlock;
+    private final PackedRows packedRows;
     private final List<KeyGroup> dependencies = new ArrayList<>();
     private RowCache cache;
     private @Nullable KeyGroup ownGroup;
     private int completeDependencyCount;
+    private boolean isPacked;
 
     ProbeResult(RowCache cache, MemoryContext memory) {
         this.cache = cache;
-        this.rows = new RowBlock(cache.getFormat(), memory);
+        rowBlock = new RowBlock(cache.getFormat(), memory);
+        packedRows = new PackedRows(cache.getFormat(), memory);
     }
 
     /** Throws the failure of a future that is done. */
@@ -36,18 +41,34 @@ final class ProbeResult {
         }
     }
 
-    void reset(RowCache newCache, int rowCount) {
+    void reset(RowCache newCache) {
         releaseDependencies();
         cache = newCache;
-        rows.reset(newCache.getFormat(), rowCount);
+    }
+
+    /** Makes the rows EMPTY ones of a block, and returns it. */
+    RowBlock startRowBlock(int rowCount) {
+        isPacked = false;
+        rowBlock.reset(cache.getFormat(), rowCount);
+        return rowBlock;
+    }
+
+    void startPackedRows(PackedLayout layout, long[] entries, int rowCount) {
+        isPacked = true;
+        packedRows.reset(cache.getFormat(), layout, entries, rowCount);
     }
 
     RowCache getCache() {
         return cache;
     }
 
-    RowBlock getRows() {
-        return rows;
+    /** Returns whether the batch was probed in the {@link PackedCache}. */
+    boolean isPacked() {
+        return isPacked;
+    }
+
+    LookupRows getRows() {
+        return isPacked ? packedRows : rowBlock;
     }
 
     /** Returns the group of the keys that this batch was the first to miss, if there are any. */
@@ -69,11 +90,12 @@ final class ProbeResult {
     }
 
     boolean hasDependency(int dependencyIndex, long groupId) {
-        return dependencyIndex < dependencies.size() && getGroupId(dependencyIndex) == groupId;
+        return dependencyIndex < dependencies.size()
+                && getGroup(dependencyIndex).getId() == groupId;
     }
 
-    long getGroupId(int dependencyIndex) {
-        return dependencies.get(dependencyIndex).getId();
+    KeyGroup getGroup(int dependencyIndex) {
+        return dependencies.get(dependencyIndex);
     }
 
     boolean hasFailed() {
@@ -89,16 +111,15 @@ final class ProbeResult {
         return dependencies.stream().allMatch(group -> group.getCompletion().state() == Future.State.SUCCESS);
     }
 
-    /** Returns the first incomplete dependency, if any. Throws if a lookup has failed. */
+    /** Returns the first dependency that is incomplete or has failed, if any. */
     @Nullable
     CompletableFuture<?> findBlocker() {
         for (; completeDependencyCount < dependencies.size(); completeDependencyCount++) {
             CompletableFuture<?> completion =
                     dependencies.get(completeDependencyCount).getCompletion();
-            if (!completion.isDone()) {
+            if (completion.state() != Future.State.SUCCESS) {
                 return completion;
             }
-            throwIfFailed(completion);
         }
         return null;
     }
@@ -109,7 +130,7 @@ final class ProbeResult {
             return;
         }
         RowBlock[] sources = dependencies.stream().map(KeyGroup::getRows).toArray(RowBlock[]::new);
-        copyPendingRows(sources, rows);
+        getRows().resolvePendingRows(sources);
         releaseDependencies();
     }
 
@@ -118,14 +139,5 @@ final class ProbeResult {
         dependencies.clear();
         ownGroup = null;
         completeDependencyCount = 0;
-    }
-
-    private static void copyPendingRows(RowBlock[] sources, RowBlock target) {
-        for (int row = 0; row < target.getRowCount(); row++) {
-            long header = target.getHeader(row);
-            if (RowHeader.getState(header) == RowHeader.PENDING) {
-                target.copyRow(sources[(int) RowHeader.getGroupId(header)], RowHeader.getKeyIndex(header), row);
-            }
-        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.zaffre.lookup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.StoreRequest.Part;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import java.util.ArrayList;
@@ -49,9 +50,9 @@ final class RequestPacker {
                 .toList();
     }
 
-    /** Requests the keys of {@code group}, whose hashes are the first {@code keyCount} of {@code hashes}. */
-    void addGroup(KeyGroup group, long[] hashes, int keyCount) {
-        int[][] indexesByShard = splitByShard(hashes, keyCount, openRequests.size());
+    /** Requests the keys of {@code group}. */
+    void addGroup(KeyGroup group) {
+        int[][] indexesByShard = splitByShard(group.getKeys(), group.getRows().getRowCount(), openRequests.size());
         List<StoreRequest> fullRequests = new ArrayList<>();
         synchronized (this) {
             for (OpenRequest open : openRequests) {
@@ -139,7 +140,16 @@ final class RequestPacker {
         return request;
     }
 
-    private static int[][] splitByShard(long[] hashes, int keyCount, int shardCount) {
+    private static int[][] splitByShard(Vector keys, int keyCount, int shardCount) {
+        if (shardCount == 1) {
+            int[] indexes = new int[keyCount];
+            for (int index = 0; index < keyCount; index++) {
+                indexes[index] = index;
+            }
+            return new int[][] {indexes};
+        }
+        long[] hashes = new long[keyCount];
+        PartitionedKeys.hashKeys(keys, keyCount, hashes);
         int[] counts = new int[shardCount];
         for (int index = 0; index < keyCount; index++) {
             counts[PartitionedKeys.getShardIndex(hashes[index], shardCount)]++;

@@ -59,6 +59,11 @@ final class RetryingCall<T> {
         return call.result;
     }
 
+    /** Returns whether the store would refuse a repetition too. */
+    static boolean isPermanent(ErrorCode code) {
+        return !code.isRetryable() && code != ErrorCode.DATA_CORRUPT && code != ErrorCode.MEMORY_LIMIT_EXCEEDED;
+    }
+
     private void startAttempt(long backoffNanos) {
         long remainingNanos = getRemainingNanos();
         if (remainingNanos <= 0) {
@@ -83,7 +88,7 @@ final class RetryingCall<T> {
         long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
         if (code == ErrorCode.MEMORY_LIMIT_EXCEEDED) {
             result.completeExceptionally(failure);
-        } else if (!code.isRetryable() && code != ErrorCode.DATA_CORRUPT) {
+        } else if (isPermanent(code)) {
             fail("A lookup failed: " + failure.getMessage());
         } else if (getRemainingNanos() <= delayNanos) {
             failWithTimeout(failure.getMessage());

@@ -7,7 +7,6 @@ import dev.zaffre.lookup.table.RowFormat;
 import dev.zaffre.lookup.table.RowTable;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cached rows of one projection. An entry is found, absent or pending; a pending one names the {@link KeyGroup}
  * that has requested the key, so one probe deduplicates, reads the cache and joins requests in flight. Any entry may
- * be evicted, and a pending entry whose group has failed or is freed counts as a miss. Reference-counted.
+ * be evicted, and a pending entry whose group has failed or is freed counts as a miss. Entries are in a
+ * {@link PackedCache} for as long as they fit one word, and otherwise in a table of each partition. Reference-counted.
  */
 final class RowCache {
     /** The rows over which the estimate of the row size adapts. */
@@ -25,7 +25,8 @@ final class RowCache {
 
     private final StoreClient client;
     private final Projection projection;
-    private final List<CachePartition> partitions;
+    private final CachePartitions partitions;
+    private final PackedCache packedCache;
     private final MemoryPool tablePool;
     private final MemoryContext dictionaryMemory;
     private final RowFormat format;
@@ -39,6 +40,7 @@ final class RowCache {
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile long lastProbeNanos = System.nanoTime();
     private volatile double averageStringBytes;
+    private volatile boolean hasRefusedRequest;
 
     @GuardedBy("this")
     private int sampledRowCount;
@@ -47,7 +49,8 @@ final class RowCache {
     RowCache(
             StoreClient client,
             Projection projection,
-            List<CachePartition> partitions,
+            CacheBudget budget,
+            CachePartitions partitions,
             MemoryPool tablePool,
             MemoryPool dictionaryPool) {
         this.client = client;
@@ -57,6 +60,7 @@ final class RowCache {
         dictionaryMemory = dictionaryPool.createContext();
         try {
             format = new RowFormat(projection.getColumnTypes(), dictionaryMemory);
+            packedCache = new PackedCache(projection, budget, tablePool);
         } catch (RuntimeException e) {
             dictionaryMemory.close();
             throw e;
@@ -82,7 +86,25 @@ final class RowCache {
     }
 
     CachePartition getPartition(int partitionIndex) {
-        return partitions.get(partitionIndex);
+        return partitions.listPartitions().get(partitionIndex);
+    }
+
+    PackedCache getPackedCache() {
+        return packedCache;
+    }
+
+    /** Returns whether joins that read only some of the columns may use this cache, as the others cost them no memory. */
+    boolean isShareable() {
+        return packedCache.isOpen() && !hasRefusedRequest;
+    }
+
+    /** The cause may be one column, which must not fail the joins that do not read it. */
+    void recordRefusedRequest() {
+        hasRefusedRequest = true;
+    }
+
+    long getLastGroupId() {
+        return lastGroupId.get();
     }
 
     /** Returns a table, which the caller accesses while it holds the monitor of the partition. */
@@ -93,7 +115,7 @@ final class RowCache {
             int capacity = (int) (2 * RowTable.MIN_CAPACITY * Math.pow(2, (double) partitionIndex / tables.length));
             table = new RowTable(format, projection.keyType().getLayout(), capacity, tablePool.createContext());
             tables[partitionIndex] = table;
-            partitions.get(partitionIndex).addTable(this, table);
+            getPartition(partitionIndex).addTable(this, table);
         }
         return table;
     }
@@ -126,6 +148,7 @@ final class RowCache {
     }
 
     void recordProbe() {
+        partitions.recordProbe();
         lastProbeNanos = System.nanoTime();
     }
 
@@ -156,7 +179,8 @@ final class RowCache {
 
     void release() {
         if (referenceCount.decrementAndGet() == 0) {
-            for (CachePartition partition : partitions) {
+            packedCache.close();
+            for (CachePartition partition : partitions.listPartitions()) {
                 synchronized (partition) {
                     partition.freeTable(this);
                 }

@@ -98,7 +98,14 @@ final class StoreRequest {
             return client.source()
                     .fetchRows(request, new Batch(sentKeyCount, List.of(keys.build())), memory, timeout)
                     .thenApply(result -> deliverResult(result, sentParts, sentKeyCount))
-                    .whenComplete((_, _) -> memory.close());
+                    .whenComplete((_, failure) -> {
+                        memory.close();
+                        if (failure != null
+                                && RetryingCall.isPermanent(
+                                        ZaffreException.from(failure).getCode())) {
+                            cache.recordRefusedRequest();
+                        }
+                    });
         } catch (RuntimeException e) {
             memory.close();
             throw e;

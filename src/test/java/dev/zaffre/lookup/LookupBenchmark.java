@@ -1,5 +1,7 @@
 package dev.zaffre.lookup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.Column;
@@ -35,6 +37,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntUnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -47,6 +51,9 @@ public final class LookupBenchmark {
     private static final int BURST_KEY_COUNT = 50_000;
     private static final int BURST_HIT_COUNT = 5_000;
 
+    /** The share of a worker with 4 GB. */
+    private static final long CACHE_BYTES = Long.getLong("cacheMegabytes", 245) << 20;
+
     private final MemoryPool queryPool = new MemoryPool("worker.memory_limit", 16L << 30);
     private final MemoryContext memory = queryPool.createContext();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -58,6 +65,7 @@ public final class LookupBenchmark {
     private final Vector tableKeys;
     private final int tableRowCount;
     private final int taskCount;
+    private Metrics metrics;
 
     private LookupBenchmark(Path dataDirectory, List<String> columnNames, int taskCount, Map<String, String> settings) {
         this.taskCount = taskCount;
@@ -88,7 +96,7 @@ public final class LookupBenchmark {
         LookupBenchmark benchmark = new LookupBenchmark(
                 Path.of(arguments[0]), List.of(arguments[2].split(",")), Integer.parseInt(arguments[3]), settings);
         switch (arguments[1]) {
-            case "burst" -> benchmark.measureBursts(400);
+            case "burst" -> IntStream.range(0, 3).forEach(_ -> benchmark.measureBursts(400));
             case "sequential" -> benchmark.measureBursts(40);
             case "misses" -> benchmark.measureMisses();
             case "export" -> benchmark.measureExport();
@@ -99,21 +107,28 @@ public final class LookupBenchmark {
 
     /** Times queries of 50,000 keys, 90% of them not cached. The first half of the runs is warm-up. */
     private void measureBursts(int runCount) {
+        long cpuNanos = 0;
         double[] millis = new double[runCount];
         Buffer keys = memory.allocate(8L * BURST_KEY_COUNT);
-        try (LookupService service = createService(64 << 20)) {
+        try (LookupService service = createService()) {
             for (int run = 0; run < runCount; run++) {
                 int offset = run * BURST_KEY_COUNT;
                 fillKeys(keys, index -> index % 10 == 0 ? index : offset + index);
+                cpuNanos -= getProcessCpuNanos();
                 long startNanos = System.nanoTime();
                 runQuery(service, keys);
                 millis[run] = (System.nanoTime() - startNanos) / 1e6;
+                cpuNanos += getProcessCpuNanos();
             }
         }
         double[] sorted = Arrays.stream(millis).skip(runCount / 2).sorted().toArray();
         System.out.printf(
-                "%d keys, %d cached: p50 %.2f ms, p99 %.2f ms%n",
-                BURST_KEY_COUNT, BURST_HIT_COUNT, sorted[sorted.length / 2], sorted[sorted.length * 99 / 100]);
+                "%d keys, %d cached: p50 %.2f ms, p99 %.2f ms, %.0f ns of process CPU per key%n",
+                BURST_KEY_COUNT,
+                BURST_HIT_COUNT,
+                sorted[sorted.length / 2],
+                sorted[sorted.length * 99 / 100],
+                (double) cpuNanos / runCount / BURST_KEY_COUNT);
     }
 
     /** Looks every key of the table up once, with an empty cache. */
@@ -121,28 +136,28 @@ public final class LookupBenchmark {
         Buffer keys = memory.allocate(8L * tableRowCount);
         fillKeys(keys, index -> index);
         for (int run = 0; run < 4; run++) {
-            try (LookupService service = createService(1L << 30)) {
+            try (LookupService service = createService()) {
                 reportThroughput("all misses", service, keys);
             }
         }
     }
 
-    /** Joins 50M rows with log-uniform key ranks, which approximate Zipf(1), first with an empty cache. */
+    /** Joins 50M rows that are skewed as the customers of sales are, first with an empty cache.  */
     private void measureExport() {
         Buffer keys = memory.allocate(8L * 50_000_000);
-        fillKeys(keys, _ -> (int) Math.pow(tableRowCount, random.nextDouble()));
-        for (int round = 0; round < 2; round++) {
-            try (LookupService service = createService(1L << 30)) {
-                for (String label : List.of("cold", "cached", "cached")) {
-                    reportThroughput(label, service, keys);
-                }
+        try (LookupService service = createService()) {
+            for (int run = 0; run < 4; run++) {
+                fillKeys(keys, _ ->
+                        (int) (1000 * Math.expm1(random.nextDouble() * Math.log1p(tableRowCount / 1000.0))));
+                reportThroughput("new keys", service, keys);
+                reportThroughput("repeated", service, keys);
             }
         }
     }
 
-    private LookupService createService(long cacheLimit) {
-        return new LookupService(
-                transport, configuration, new Metrics(), new MemoryPool("worker.cache_limit", cacheLimit));
+    private LookupService createService() {
+        metrics = new Metrics();
+        return new LookupService(transport, configuration, metrics, new MemoryPool("worker.cache_limit", CACHE_BYTES));
     }
 
     private void fillKeys(Buffer keys, IntUnaryOperator getRank) {
@@ -152,15 +167,23 @@ public final class LookupBenchmark {
     }
 
     private void reportThroughput(String label, LookupService service, Buffer keys) {
+        long startMissCount = readMissCount();
         long startCpuNanos = getProcessCpuNanos();
         long startNanos = System.nanoTime();
         runQuery(service, keys);
         double rowCount = keys.size() / 8.0;
         System.out.printf(
-                "%s: %.1fM rows/s, %.1f ns of process CPU per row%n",
+                "%s: %.1fM rows/s, %.1f ns of process CPU per row, %.1f%% requested%n",
                 label,
                 1e3 * rowCount / (System.nanoTime() - startNanos),
-                (getProcessCpuNanos() - startCpuNanos) / rowCount);
+                (getProcessCpuNanos() - startCpuNanos) / rowCount,
+                100 * (readMissCount() - startMissCount) / rowCount);
+    }
+
+    private long readMissCount() {
+        Matcher sample = Pattern.compile("(?m)^zaffre_lookup_cache_misses_total (.*)")
+                .matcher(new String(metrics.formatText(), UTF_8));
+        return sample.find() ? (long) Double.parseDouble(sample.group(1)) : 0;
     }
 
     private static long getProcessCpuNanos() {

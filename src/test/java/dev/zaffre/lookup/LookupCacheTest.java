@@ -220,7 +220,7 @@ class LookupCacheTest {
 
     @Test
     void requestsTheKeysOfAPartitionThatIsBeingRebuiltInsteadOfWaiting() {
-        List<Long> keys = createKeys(0, 1_000);
+        List<Long> keys = createKeys(Long.MAX_VALUE - 1_000, Long.MAX_VALUE);
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
             fixture.runJoin(keys);
             store.requests.clear();
@@ -243,7 +243,7 @@ class LookupCacheTest {
         List<Long> hotKeys = createKeys(0, 2_000);
         store.valueFunction = (_, _) -> "same";
         try (LookupFixture fixture = new LookupFixture(store, Map.of(), 0)) {
-            for (long start = 10_000; start < 410_000; start += 20_000) {
+            for (long start = 10_000; start < 710_000; start += 20_000) {
                 fixture.runJoin(hotKeys);
                 fixture.runJoin(createKeys(start, start + 20_000));
             }

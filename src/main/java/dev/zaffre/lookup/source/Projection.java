@@ -2,7 +2,9 @@ package dev.zaffre.lookup.source;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The columns that are fetched from a lookup table.
@@ -12,5 +14,21 @@ import java.util.List;
 public record Projection(String tableName, Type keyType, List<Column> columns) {
     public List<Type> getColumnTypes() {
         return columns.stream().map(Column::type).toList();
+    }
+
+    /** Returns the index in this projection of each of {@code someColumns}. */
+    public int[] findColumnIndexes(List<Column> someColumns) {
+        return someColumns.stream().mapToInt(columns::indexOf).toArray();
+    }
+
+    /** Returns a projection that also has {@code addedColumns}. Its columns are sorted, so that equal sets are equal. */
+    public Projection withColumns(List<Column> addedColumns) {
+        return new Projection(
+                tableName,
+                keyType,
+                Stream.concat(columns.stream(), addedColumns.stream())
+                        .distinct()
+                        .sorted(Comparator.comparing(Column::name))
+                        .toList());
     }
 }

@@ -8,7 +8,7 @@ import dev.zaffre.memory.NativeMemory;
 import java.util.Objects;
 
 /** A reusable array of packed rows. Not thread-safe. */
-public final class RowBlock {
+public final class RowBlock implements LookupRows {
     private final MemoryContext memory;
     private final StringHeap heap;
     private RowFormat format;
@@ -31,6 +31,7 @@ public final class RowBlock {
         rowCount = newRowCount;
     }
 
+    @Override
     public int getRowCount() {
         return rowCount;
     }
@@ -39,16 +40,17 @@ public final class RowBlock {
         return heap;
     }
 
-    /** Returns the first word of a row; see {@link RowHeader}. */
+    @Override
     public long getHeader(int row) {
         return NativeMemory.getLong(getRowAddress(row));
     }
 
+    @Override
     public void setHeader(int row, long header) {
         NativeMemory.setLong(getRowAddress(row), header);
     }
 
-    /** Makes a row EMPTY, and all its columns NULL. */
+    @Override
     public void clearRow(int row) {
         long address = getRowAddress(row);
         for (int offset = 0; offset < getRowSize(); offset += Long.BYTES) {
@@ -56,8 +58,18 @@ public final class RowBlock {
         }
     }
 
+    @Override
+    public void resolvePendingRows(RowBlock[] sources) {
+        for (int row = 0; row < rowCount; row++) {
+            long header = getHeader(row);
+            if (RowHeader.getState(header) == RowHeader.PENDING) {
+                copyRow(sources[(int) RowHeader.getGroupId(header)], RowHeader.getKeyIndex(header), row);
+            }
+        }
+    }
+
     /** Copies a row of a block that has the same format. */
-    public void copyRow(RowBlock source, int sourceRow, int targetRow) {
+    void copyRow(RowBlock source, int sourceRow, int targetRow) {
         format.copyRow(source.getRowAddress(sourceRow), source.heap, getRowAddress(targetRow), heap);
     }
 
@@ -66,14 +78,18 @@ public final class RowBlock {
         format.getField(columnIndex).encodeValues(source, targetRows, count, this);
     }
 
-    /** Returns one column, dictionary-encoded if all its strings have codes. Other strings point into this block. */
+    @Override
     public Vector decodeColumn(int columnIndex, ScratchVector output) {
         return format.getField(columnIndex).decodeValues(this, null, rowCount, output);
     }
 
-    /** As {@link #decodeColumn}, for the first {@code count} of {@code selectedRows}. */
+    @Override
     public Vector gatherColumn(int columnIndex, int[] selectedRows, int count, ScratchVector output) {
         return format.getField(columnIndex).decodeValues(this, selectedRows, count, output);
+    }
+
+    RowField getField(int columnIndex) {
+        return format.getField(columnIndex);
     }
 
     int getRowSize() {

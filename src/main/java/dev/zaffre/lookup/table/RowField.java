@@ -61,15 +61,49 @@ record RowField(
         int spareBitCount = interner == null ? 0 : SPARE_BIT_COUNT;
         boolean hasNegatives = decodeInts(
                 firstRow + offset, stride, rows, count, spareBitCount - bitOffset % 8, spareBitCount, values.address());
-        if (interner != null && hasNegatives) {
-            locateStrings(interner.getDictionary(), source.getHeap(), count, values);
+        return createVector(values, nulls, count, hasNegatives ? source.getHeap() : null);
+    }
+
+    /**
+     * Stores a code for each row: 0 for NULL, and otherwise 1 plus the dictionary code or the zigzag form of the number.
+     * Returns the bits that any code has, or all bits if a value has no code.
+     */
+    long readCodes(RowBlock source, long[] codes) {
+        long usedBits = 0;
+        for (int index = 0; index < source.getRowCount(); index++) {
+            long row = source.getRowAddress(index);
+            long value = interner != null ? getReference(row) : PackedLayout.encodeZigZag(getWord(row));
+            codes[index] = value + getPresence(row);
+            usedBits |= value | codes[index];
+        }
+        return usedBits;
+    }
+
+    /** Wraps one-word {@code values}. With a {@code heap}, into which references may point, strings become flat. */
+    Vector createVector(Buffer values, @Nullable Buffer nulls, int count, @Nullable StringHeap heap) {
+        if (interner != null && heap != null) {
+            locateStrings(interner.getDictionary(), heap, count, values);
             return new Vector(type, values, nulls, null);
         }
         return new Vector(type, values, nulls, interner == null ? null : interner.getDictionary());
     }
 
+    /** Returns 0 for NULL, and otherwise 1. */
+    int getPresence(long row) {
+        return (NativeMemory.getByte(row + (presenceBit >> 3)) >> (presenceBit & 7)) & 1;
+    }
+
+    /** Returns a number of at most one word, or the reference of a string. */
+    long getWord(long row) {
+        if (interner != null) {
+            return getReference(row);
+        }
+        long address = row + (bitOffset >> 3);
+        return getWidth(type) == Integer.BYTES ? NativeMemory.getInt(address) : NativeMemory.getLong(address);
+    }
+
     int getReference(long row) {
-        return NativeMemory.getInt(row + bitOffset / 8) << (SPARE_BIT_COUNT - bitOffset % 8) >> SPARE_BIT_COUNT;
+        return NativeMemory.getInt(row + (bitOffset >> 3)) << (SPARE_BIT_COUNT - (bitOffset & 7)) >> SPARE_BIT_COUNT;
     }
 
     void setReference(long row, int reference) {
@@ -98,7 +132,9 @@ record RowField(
         }
     }
 
+    /** The rows of a decoded frame that have the same string often share its address, which then is interned once. */
     private void encodeStrings(StringInterner strings, Vector source, int[] targetRows, int count, RowBlock target) {
+        RecentCodes recentCodes = new RecentCodes(strings);
         for (int index = 0; index < count; index++) {
             if (source.isNull(index)) {
                 continue;
@@ -106,13 +142,15 @@ record RowField(
             long row = target.getRowAddress(targetRows[index]);
             long address = source.getStringAddress(index);
             int length = source.getStringLength(index);
-            int reference = strings.internString(address, length);
+            int reference = recentCodes.internString(address, length);
+            int headerBits = 0;
             if (reference == Dictionary.FULL) {
                 reference = ~target.getHeap().addString(address, length);
-                setBits(row, RowHeader.HAS_HEAP_STRINGS);
+                headerBits = RowHeader.HAS_HEAP_STRINGS;
             }
-            setBits(row + presenceBit / 8, 1 << (presenceBit % 8));
             setReference(row, reference);
+            setBits(row, headerBits);
+            setBits(row + (presenceBit >> 3), 1 << (presenceBit & 7));
         }
     }
 

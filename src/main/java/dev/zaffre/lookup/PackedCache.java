@@ -1,0 +1,129 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.lookup.table.PackedLayout;
+import dev.zaffre.lookup.table.PackedTable;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link PackedTable} of a {@link RowCache}, with its locks and its pages of the budget. It closes for good when a row
+ * does not fit one word. The writer's lock is taken before the structure's, and readers never wait for the former.
+ */
+final class PackedCache implements CacheBudget.Member, AutoCloseable {
+    private final CacheBudget budget;
+    private final MemoryContext memory;
+    private final Lock writerLock = new ReentrantLock();
+    private final ReadWriteLock structureLock = new ReentrantReadWriteLock();
+    private volatile @Nullable PackedTable table;
+    private final AtomicInteger pageCount = new AtomicInteger();
+    private volatile long lastProbeNanos = System.nanoTime();
+
+    /** It is closed from the start if the types cannot fit, or if the budget has no page. */
+    PackedCache(Projection projection, CacheBudget budget, MemoryPool pool) {
+        this.budget = budget;
+        memory = pool.createContext();
+        if (supportsTypes(projection) && budget.tryAddMember(this)) {
+            pageCount.set(1);
+            try {
+                table = new PackedTable(projection.columns().size(), memory);
+            } catch (RuntimeException e) {
+                close();
+                throw e;
+            }
+        }
+    }
+
+    static boolean supportsTypes(Projection projection) {
+        return projection.keyType().getLayout() == Layout.LONG
+                && projection.getColumnTypes().stream()
+                        .allMatch(type -> type.getLayout() == Layout.LONG || type.getLayout() == Layout.STRING);
+    }
+
+    boolean isOpen() {
+        return table != null;
+    }
+
+    /** Returns the result of {@code reader}, which runs beside other readers and a writer, or false if this is closed. */
+    boolean readTable(Predicate<PackedTable> reader) {
+        lastProbeNanos = System.nanoTime();
+        return runLocked(structureLock.readLock(), reader);
+    }
+
+    /** As {@link #readTable}, for the only writer. */
+    boolean writeTable(Predicate<PackedTable> writer) {
+        return runLocked(writerLock, open -> {
+            if (open.needsPage() && budget.tryAcquirePage(this)) {
+                pageCount.incrementAndGet();
+                open.addPage();
+            }
+            return writer.test(open);
+        });
+    }
+
+    /** Lets the writer change the layout. Returns false, and changes nothing, if {@code layout} is absent. */
+    boolean trySetLayout(PackedTable open, @Nullable PackedLayout layout) {
+        return layout != null
+                && runLocked(layout.hasSameBits(open.getLayout()) ? writerLock : structureLock.writeLock(), _ -> {
+                    open.setLayout(layout);
+                    return true;
+                });
+    }
+
+    @Override
+    public int getPageCount() {
+        return pageCount.get();
+    }
+
+    @Override
+    public long getLastProbeNanos() {
+        return lastProbeNanos;
+    }
+
+    @Override
+    public boolean tryFreePage() {
+        if (!writerLock.tryLock()) {
+            return false;
+        }
+        try {
+            return pageCount.get() > 1
+                    && runLocked(structureLock.writeLock(), open -> {
+                        open.dropPage();
+                        pageCount.decrementAndGet();
+                        return true;
+                    });
+        } finally {
+            writerLock.unlock();
+        }
+    }
+
+    @Override
+    public void close() {
+        runLocked(
+                writerLock,
+                _ -> runLocked(structureLock.writeLock(), _ -> {
+                    table = null;
+                    return true;
+                }));
+        memory.close();
+        budget.removeMember(this, pageCount.getAndSet(0));
+    }
+
+    private boolean runLocked(Lock lock, Predicate<PackedTable> action) {
+        lock.lock();
+        try {
+            PackedTable open = table;
+            return open != null && action.test(open);
+        } finally {
+            lock.unlock();
+        }
+    }
+}

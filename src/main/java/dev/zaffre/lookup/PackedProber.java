@@ -1,0 +1,144 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.lookup.table.PackedKeys;
+import dev.zaffre.lookup.table.PackedLayout;
+import dev.zaffre.lookup.table.PackedTable;
+import dev.zaffre.lookup.table.RowBlock;
+import dev.zaffre.lookup.table.RowHeader;
+
+/** One task's access to the {@link PackedCache} of a {@link RowCache}. Only a batch with misses takes the writer's lock. */
+final class PackedProber {
+    private final KeyClaims claims;
+    private final PackedKeys packedKeys = new PackedKeys();
+    private long[] entries = new long[0];
+    private PackedLayout entryLayout = new PackedLayout(0);
+    private long[][] codes = new long[0][];
+    private int[] missedRows = new int[0];
+    private int missCount;
+
+    PackedProber(KeyClaims claims) {
+        this.claims = claims;
+    }
+
+    /**
+     * Fills {@code result} with cached and pending rows, and claims the other keys.
+     * Returns false, with {@code result} unchanged, if the cache is closed or the keys have too many bits.
+     */
+    boolean probeKeys(Vector keys, int rowCount, ProbeResult result) {
+        PackedCache cache = result.getCache().getPackedCache();
+        if (!cache.isOpen()) {
+            return false;
+        }
+        loadKeys(keys, rowCount);
+        boolean isRead = cache.readTable(table -> readEntries(table, keys, rowCount));
+        if (isRead && missCount == 0) {
+            result.startPackedRows(entryLayout, entries, rowCount);
+            return true;
+        }
+        return cache.writeTable(table -> {
+            if (!cache.trySetLayout(table, table.getLayout().widenForKeys(packedKeys))) {
+                // One query with an unusual key must not discard the rows of all others.
+                if (table.isEmpty()) {
+                    cache.close();
+                }
+                return false;
+            }
+            if (!isRead || !entryLayout.hasSameBits(table.getLayout())) {
+                readEntries(table, keys, rowCount);
+            }
+            result.startPackedRows(entryLayout, entries, rowCount);
+            claimMisses(table, keys, result);
+            return true;
+        });
+    }
+
+    /** Stores the rows of a complete group. Returns false, and closes the cache, if they do not fit. */
+    boolean installGroup(RowCache rowCache, KeyGroup group) {
+        PackedCache cache = rowCache.getPackedCache();
+        RowBlock rows = group.getRows();
+        loadKeys(group.getKeys(), rows.getRowCount());
+        if (codes.length != rowCache.getProjection().columns().size()) {
+            codes = new long[rowCache.getProjection().columns().size()][entries.length];
+        }
+        return cache.writeTable(table -> {
+            if (!cache.trySetLayout(table, table.getLayout().widenForRows(rows, codes))) {
+                cache.close();
+                return false;
+            }
+            table.getLayout().packRows(rows, codes, entries);
+            table.putEntries(packedKeys, rows.getRowCount(), entries);
+            return true;
+        });
+    }
+
+    private void loadKeys(Vector keys, int rowCount) {
+        if (entries.length < rowCount) {
+            entries = new long[Math.max(rowCount, 2 * entries.length)];
+            missedRows = new int[entries.length];
+            codes = new long[0][];
+        }
+        packedKeys.loadKeys(keys, rowCount);
+    }
+
+    /** Fills {@code entries} and {@code missedRows}, unless the tags are too narrow. A NULL key is ABSENT. */
+    private boolean readEntries(PackedTable table, Vector keys, int rowCount) {
+        entryLayout = table.getLayout();
+        if (!entryLayout.holdsKeys(packedKeys)) {
+            return false;
+        }
+        table.findEntries(packedKeys, rowCount, entries);
+        PackedKeys.fillNullRows(keys, rowCount, entries, RowHeader.ABSENT);
+        missCount = selectMisses(entries, rowCount, missedRows);
+        return true;
+    }
+
+    private static int selectMisses(long[] entries, int rowCount, int[] rows) {
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (!RowHeader.isResolved(entries[row])) {
+                rows[count++] = row;
+            }
+        }
+        return count;
+    }
+
+    private void claimMisses(PackedTable table, Vector keys, ProbeResult result) {
+        for (int startIndex = 0; startIndex < missCount; startIndex += PackedTable.CHUNK_KEY_COUNT) {
+            int endIndex = Math.min(missCount, startIndex + PackedTable.CHUNK_KEY_COUNT);
+            table.prefetchKeys(packedKeys, missedRows, startIndex, endIndex - startIndex);
+            claimChunk(table, keys, startIndex, endIndex, result);
+        }
+        // The next writer compares its keys with those of the group.
+        claims.sealGroup(keys, result);
+    }
+
+    private void claimChunk(PackedTable table, Vector keys, int startIndex, int endIndex, ProbeResult result) {
+        long groupId = claims.openOwnGroup(result).getId();
+        for (int index = startIndex; index < endIndex; index++) {
+            int row = missedRows[index];
+            long pendingEntry = PackedLayout.createPending(groupId, claims.getClaimedCount());
+            long entry = table.putIfAbsent(packedKeys, row, index - startIndex, pendingEntry);
+            if (entry == 0) {
+                claims.claimKey(row, result);
+            } else if (RowHeader.isResolved(entry)) {
+                result.getRows().setHeader(row, entry);
+            } else if (!joinPendingEntry(entry, keys, row, result)) {
+                table.putEntry(packedKeys.getKey(row), pendingEntry);
+                claims.claimKey(row, result);
+            }
+        }
+    }
+
+    private boolean joinPendingEntry(long entry, Vector keys, int row, ProbeResult result) {
+        int keyIndex = PackedLayout.getKeyIndex(entry);
+        int dependencyIndex = claims.joinGroup(
+                PackedLayout.getGroupId(entry, result.getCache().getLastGroupId()), result);
+        if (dependencyIndex == KeyClaims.NO_DEPENDENCY
+                || !claims.hasKey(dependencyIndex, keyIndex, keys, row, result)) {
+            return false;
+        }
+        claims.joinKey(row, dependencyIndex, keyIndex, result);
+        return true;
+    }
+}

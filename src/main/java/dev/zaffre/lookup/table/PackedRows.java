@@ -1,0 +1,154 @@
+package dev.zaffre.lookup.table;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import dev.zaffre.columnar.Gather;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+
+/**
+ * Rows that are the entries of a {@link PackedTable}. One that had to be fetched may not fit an entry, so its word is
+ * negative and holds its state and its index in a {@link RowBlock}. Reusable; not thread-safe.
+ */
+public final class PackedRows implements LookupRows {
+    private static final int INDEX_SHIFT = RowHeader.BIT_COUNT;
+
+    private final MemoryContext memory;
+    private final RowBlock fetchedRows;
+    private RowFormat format;
+    private PackedLayout layout = new PackedLayout(0);
+    private Buffer entries = Buffer.EMPTY;
+
+    private Buffer selectedEntries = Buffer.EMPTY;
+
+    /** The rows that are or were PENDING, as ints. */
+    private Buffer pendingRows = Buffer.EMPTY;
+
+    private int pendingCount;
+
+    private int rowCount;
+
+    public PackedRows(RowFormat format, MemoryContext memory) {
+        this.format = format;
+        this.memory = memory;
+        fetchedRows = new RowBlock(format, memory);
+    }
+
+    /** Replaces the content by {@code count} of {@code newEntries}. Each unresolved one needs a {@link #setHeader}. */
+    public void reset(RowFormat newFormat, PackedLayout newLayout, long[] newEntries, int count) {
+        entries = memory.grow(entries, 8L * count);
+        MemorySegment.copy(newEntries, 0, entries.asSegment(), JAVA_LONG_UNALIGNED, 0, count);
+        pendingRows = memory.grow(pendingRows, 4L * count);
+        pendingCount = 0;
+        fetchedRows.reset(newFormat, 0);
+        format = newFormat;
+        layout = newLayout;
+        rowCount = count;
+    }
+
+    @Override
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public long getHeader(int row) {
+        return NativeMemory.getLong(entries.address() + 8L * Objects.checkIndex(row, rowCount));
+    }
+
+    @Override
+    public void setHeader(int row, long header) {
+        NativeMemory.setLong(entries.address() + 8L * Objects.checkIndex(row, rowCount), header);
+        if (RowHeader.getState(header) == RowHeader.PENDING) {
+            NativeMemory.setInt(pendingRows.address() + 4L * Objects.checkIndex(pendingCount++, rowCount), row);
+        }
+    }
+
+    @Override
+    public void clearRow(int row) {
+        setHeader(row, 0);
+    }
+
+    @Override
+    public void resolvePendingRows(RowBlock[] sources) {
+        fetchedRows.reset(format, pendingCount);
+        for (int index = 0; index < pendingCount; index++) {
+            int row = getPendingRow(index);
+            long header = getHeader(row);
+            fetchedRows.copyRow(sources[(int) RowHeader.getGroupId(header)], RowHeader.getKeyIndex(header), index);
+            setHeader(
+                    row,
+                    Long.MIN_VALUE | ((long) index << INDEX_SHIFT) | RowHeader.getState(fetchedRows.getHeader(index)));
+        }
+    }
+
+    @Override
+    public Vector decodeColumn(int columnIndex, ScratchVector output) {
+        return decodeEntries(columnIndex, entries, rowCount, output);
+    }
+
+    @Override
+    public Vector gatherColumn(int columnIndex, int[] selectedRows, int count, ScratchVector output) {
+        selectedEntries = memory.grow(selectedEntries, 8L * count);
+        Gather.gatherValues(1, entries, selectedRows, count, selectedEntries, 0);
+        return decodeEntries(columnIndex, selectedEntries, count, output);
+    }
+
+    private int getPendingRow(int index) {
+        return NativeMemory.getInt(pendingRows.address() + 4L * index);
+    }
+
+    private Vector decodeEntries(int columnIndex, Buffer source, int count, ScratchVector output) {
+        RowField field = format.getField(columnIndex);
+        Buffer values = output.prepareValues(count);
+        Buffer nulls = output.prepareNulls(count);
+        int nullCount = decodeCodes(columnIndex, source.address(), count, values.address(), nulls.address());
+        if (pendingCount > 0) {
+            nullCount -= copyFetchedValues(field, source.address(), count, values.address(), nulls.address());
+        }
+        StringHeap heap = fetchedRows.getHeap();
+        return field.createVector(values, nullCount > 0 ? nulls : null, count, heap.getByteCount() > 0 ? heap : null);
+    }
+
+    /** Reverses {@link RowField#readCodes}, with NULL for a fetched row, and returns the number of NULLs. */
+    private int decodeCodes(int columnIndex, long source, int count, long values, long nulls) {
+        int shift = layout.getShift(columnIndex);
+        long mask = layout.getMask(columnIndex);
+        boolean isString = format.getField(columnIndex).interner() != null;
+        int nullCount = 0;
+        for (int row = 0; row < count; row++) {
+            long entry = NativeMemory.getLong(source + 8L * row);
+            long value = ((entry >>> shift) & mask & ~(entry >> 63)) - 1;
+            int isNull = (int) (value >>> 63);
+            value += isNull;
+            NativeMemory.setLong(values + 8L * row, isString ? value : PackedLayout.decodeZigZag(value));
+            NativeMemory.setByte(nulls + row, (byte) isNull);
+            nullCount += isNull;
+        }
+        return nullCount;
+    }
+
+    /** Returns the number of fetched values that are not NULL. */
+    private int copyFetchedValues(RowField field, long source, int count, long values, long nulls) {
+        boolean hasAllRows = source == entries.address();
+        int candidateCount = hasAllRows ? pendingCount : count;
+        int presentCount = 0;
+        for (int index = 0; index < candidateCount; index++) {
+            int row = hasAllRows ? getPendingRow(index) : index;
+            long entry = NativeMemory.getLong(source + 8L * row);
+            if (entry < 0) {
+                long address = fetchedRows.getRowAddress((int) (entry >>> INDEX_SHIFT));
+                int presence = field.getPresence(address);
+                NativeMemory.setLong(values + 8L * row, field.getWord(address));
+                NativeMemory.setByte(nulls + row, (byte) (presence ^ 1));
+                presentCount += presence;
+            }
+        }
+        return presentCount;
+    }
+}
