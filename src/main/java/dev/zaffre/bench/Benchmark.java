@@ -1,6 +1,10 @@
 package dev.zaffre.bench;
 
 import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.event.EventLog;
+import dev.zaffre.bench.event.EventRunner;
+import dev.zaffre.bench.event.EventSchedule;
+import dev.zaffre.bench.history.HistoryClock;
 import dev.zaffre.bench.load.FlightExport;
 import dev.zaffre.bench.load.MixOptions;
 import dev.zaffre.bench.load.MixRunner;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** The benchmarks of the retail workload, against a running cluster that serves the dataset of {@code spec}. */
@@ -54,6 +59,10 @@ public final class Benchmark {
     }
 
     public Report runMix(MixOptions options) throws InterruptedException {
+        return runMix(options, EventRunner.NONE);
+    }
+
+    public Report runMix(MixOptions options, EventRunner eventRunner) throws InterruptedException {
         List<QueryRecord> records = Collections.synchronizedList(new ArrayList<>());
         records.add(new SerialRunner(client, options.timeout())
                 .runQuery(
@@ -63,12 +72,14 @@ public final class Benchmark {
         MixRunner<QueryRecord> runner = MixRunner.createTimed(client, generator, options, records::add);
         runner.startClients();
         runner.awaitWarmUp();
+        CompletableFuture<EventLog> events = eventRunner.startEvents();
         MetricsSnapshot before = MetricsSnapshot.scrape(urlsByNode);
         runner.awaitMeasurement();
         ClusterUsage usage = ClusterUsage.between(before, MetricsSnapshot.scrape(urlsByNode));
         runner.awaitClients();
         List<QueryRecord> measured = records.stream().filter(runner::isMeasured).toList();
-        return createReport(options.mix().name().toLowerCase(Locale.ROOT), records, measured, usage);
+        String name = options.mix().name().toLowerCase(Locale.ROOT);
+        return checkAnswers(Report.create(name, records, measured, usage, spec, events.join()));
     }
 
     /** Runs each kind of query alone, with fresh parameters every time. */
@@ -146,7 +157,12 @@ public final class Benchmark {
 
     private Report createReport(
             String name, List<QueryRecord> records, List<QueryRecord> measured, ClusterUsage usage) {
-        Report report = Report.create(name, records, measured, usage, spec);
+        long startMs = HistoryClock.getMillis() - Math.round(usage.seconds() * 1e3);
+        EventLog noEvents = new EventLog(EventSchedule.EMPTY, startMs, List.of());
+        return checkAnswers(Report.create(name, records, measured, usage, spec, noEvents));
+    }
+
+    private Report checkAnswers(Report report) {
         return defersChecks ? report : report.checkAnswers();
     }
 }

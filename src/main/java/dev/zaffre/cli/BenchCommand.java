@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
         name = "bench",
         description = "Run the retail workload against a cluster, and check a sample of the answers.",
         subcommands = {
-            BenchCommand.Steady.class,
+            SteadyCommand.class,
             BenchCommand.Share.class,
             BenchCommand.Saturation.class,
             BenchCommand.Single.class,
@@ -90,8 +90,7 @@ final class BenchCommand {
         }
     }
 
-    @Command(name = "steady", description = "Open-loop dashboards beside analysts and exports.")
-    static class Steady extends MixCommand {
+    abstract static class SteadyMixCommand extends MixCommand {
         @Option(names = "--dashboard-rate", paramLabel = "X", description = "Dashboard queries per second.")
         double dashboardRate = DASHBOARD_RATE;
 
@@ -109,10 +108,8 @@ final class BenchCommand {
         @Nullable
         Duration analystRampUp;
 
-        @Override
-        public Integer call() throws IOException, InterruptedException {
-            return runMix(parseSteadyOptions());
-        }
+        @Mixin
+        ChangeTarget changeTarget;
 
         MixOptions parseSteadyOptions() {
             Arguments.requireRange("--dashboard-rate", dashboardRate, 0, 20_000);

@@ -90,12 +90,17 @@ final class BenchTarget {
 
     /** Also makes the requests for the nodes' metrics trust the cluster's CA. */
     ZaffreClient createClient(Cluster cluster) throws IOException {
-        if (clientOptions.caFile == null && stateDirectory != null) {
-            clientOptions.caFile = ClusterState.read(stateDirectory).options().getCaFile();
-        }
+        clientOptions.caFile = resolveCaFile();
         HttpsURLConnection.setDefaultSSLSocketFactory(
                 Certificates.createClientContext(clientOptions.caFile).getSocketFactory());
         return new ZaffreClient(cluster.coordinatorUrls(), clientOptions.readSecurity());
+    }
+
+    @Nullable
+    Path resolveCaFile() throws IOException {
+        return clientOptions.caFile == null && stateDirectory != null
+                ? ClusterState.read(stateDirectory).options().getCaFile()
+                : clientOptions.caFile;
     }
 
     Cluster resolveCluster() throws IOException {

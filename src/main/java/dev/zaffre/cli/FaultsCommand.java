@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import dev.zaffre.bench.audit.HistoryRecorder;
+import dev.zaffre.bench.change.ChangeLoad;
+import dev.zaffre.bench.change.ChangeSender;
 import dev.zaffre.bench.history.Fault;
 import dev.zaffre.bench.history.Fault.Kind;
 import dev.zaffre.bench.history.Fault.Target;
@@ -31,10 +33,10 @@ import picocli.CommandLine.Option;
 @Command(
         name = "faults",
         description = {
-            "Run the steady mix while nodes of a local cluster fail, record a history, and check the guarantees.",
+            "Run the steady mix and change tables while nodes of a local cluster fail, and check the guarantees.",
             "With --url, only record: inject faults from outside, and then run 'bench check-history'."
         })
-final class FaultsCommand extends BenchCommand.Steady {
+final class FaultsCommand extends BenchCommand.SteadyMixCommand {
     @Option(names = "--history", required = true, paramLabel = "FILE", description = "Where to write the history.")
     Path historyFile;
 
@@ -102,7 +104,11 @@ final class FaultsCommand extends BenchCommand.Steady {
                 HistoryWriter history = new HistoryWriter(historyFile)) {
             RecordingClient recordingClient =
                     new RecordingClient(client, protocols, resolveFlightTargets(cluster), options.timeout(), history);
-            HistoryRecorder recorder = new HistoryRecorder(recordingClient, cluster.dataset(), cluster.urlsByNode());
+            ChangeSender sender = new ChangeSender(
+                    changeTarget.createClients(target), changeTarget.resolveDirectory(target), options.timeout());
+            ChangeLoad changes = new ChangeLoad(sender, recordingClient, cluster.coordinatorUrls(), options.seed());
+            HistoryRecorder recorder =
+                    new HistoryRecorder(recordingClient, changes, cluster.dataset(), cluster.urlsByNode());
             if (stateDirectory == null) {
                 recorder.recordRun(options, Thread::sleep);
                 return ExitCode.OK;
@@ -121,7 +127,7 @@ final class FaultsCommand extends BenchCommand.Steady {
 
     private FlightTargets resolveFlightTargets(BenchTarget.Cluster cluster) throws IOException {
         if (!protocols.contains(Protocol.FLIGHT)) {
-            return FlightTargets.NONE;
+            return new FlightTargets(List.of(), target.clientOptions.readSecurity());
         }
         List<URI> httpUrls = cluster.coordinatorUrls();
         List<URI> urls = target.stateDirectory == null

@@ -206,7 +206,10 @@ class BenchmarkTest {
         assertThat(report.isSuccessful()).isTrue();
         assertThat(report.classes())
                 .extracting(ClassReport::name)
-                .containsExactly("analyst", "dashboard", "fast export", "slow export");
+                .isEqualTo(
+                        mix == Mix.SHARE
+                                ? List.of("analyst", "dashboard")
+                                : List.of("analyst", "dashboard", "fast export", "slow export"));
         assertThat(coordinator.openQueries).isEmpty();
         if (mix == Mix.STEADY) {
             assertThat(report.classes().get(1).completions()).isEqualTo(4 * duration.toSeconds());

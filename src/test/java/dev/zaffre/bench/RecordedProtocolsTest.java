@@ -91,7 +91,9 @@ class RecordedProtocolsTest {
 
     private static List<Guarantee> findViolations(QueryTrace trace, DatasetSpec dataset) {
         Header header = new Header(dataset, 1, TIMEOUT.toMillis(), 0, Map.of());
-        return HistoryChecker.findViolations(new History(header, List.of(trace), List.of(), List.of())).stream()
+        return HistoryChecker.findViolations(
+                        new History(header, List.of(trace), List.of(), List.of(), List.of(), List.of()))
+                .stream()
                 .map(Violation::guarantee)
                 .toList();
     }

@@ -17,6 +17,7 @@ import dev.zaffre.bench.load.RecordingClient;
 import dev.zaffre.bench.workload.QueryGenerator;
 import dev.zaffre.bench.workload.QueryKind;
 import dev.zaffre.bench.workload.WorkloadQuery;
+import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.client.FakeCoordinator;
 import dev.zaffre.client.FakeCoordinator.FetchFault;
 import dev.zaffre.client.FakeCoordinator.Result;
@@ -127,7 +128,12 @@ class RecordedRowsTest {
         try (ZaffreClient client = new ZaffreClient(List.of(coordinator.getUrl()));
                 HistoryWriter history = new HistoryWriter(file)) {
             history.accept(new Header(SPEC, 1, TIMEOUT.toMillis(), 0, Map.of()));
-            new RecordingClient(client, List.of(Protocol.HTTP), FlightTargets.NONE, TIMEOUT, history)
+            new RecordingClient(
+                            client,
+                            List.of(Protocol.HTTP),
+                            new FlightTargets(List.of(), ClientSecurity.NONE),
+                            TIMEOUT,
+                            history)
                     .runIdleExport("export", export, Duration.ZERO);
         }
         return HistoryChecker.findViolations(History.read(List.of(file))).stream()

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.bench.data.DatasetGenerator;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.data.Shard;
+import dev.zaffre.bench.history.ChangeRequest.Operation;
 import dev.zaffre.bench.history.History;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,6 +64,10 @@ class FaultsCommandIT {
 
         History history = History.read(List.of(historyFile));
         assertThat(history.faults()).isNotEmpty();
+        assertThat(history.changes())
+                .extracting(change -> change.request().operation())
+                .contains(Operation.values());
+        assertThat(history.reads()).isNotEmpty();
         assertThat(history.queries())
                 .anyMatch(trace -> trace.className().equals("slow export")
                         && trace.findLastPage().isPresent());

@@ -19,6 +19,7 @@ public final class AuditFormatter {
         StringBuilder text = new StringBuilder(formatClasses(report))
                 .append("\nIn the 10 s after each fault; dashboard milliseconds as p50 / p99 / max:\n")
                 .append(formatImpacts(report))
+                .append(formatChanges(report))
                 .append(format("%nErrors: %s%n", report.errors().isEmpty() ? "none" : report.errors()))
                 .append(format(
                         "Pages of SPOOLED results fetched during outages: %,d%n", report.spooledPagesInOutages()));
@@ -68,6 +69,21 @@ public final class AuditFormatter {
                                 formatDistribution(row.dashboardMs()),
                                 formatMillis(row.worstP99Ms())))
                         .toList());
+    }
+
+    private static String formatChanges(AuditReport report) {
+        List<List<String>> rows = report.changes().stream()
+                .map(row -> List.of(
+                        row.label(),
+                        format("%,d", row.changeCount()),
+                        format("%,d", row.failedAttemptCount()),
+                        formatDistribution(row.timeMs())))
+                .toList();
+        int changeCount =
+                report.changes().stream().mapToInt(ChangeCounts::changeCount).sum();
+        return format("%n%,d table changes, and %,d reads of their versions:%n", changeCount, report.tableReadCount())
+                + new TextTable(List.of("change", "count", "failed attempts", "milliseconds"), index -> index > 0)
+                        .formatRows(rows);
     }
 
     private static String formatShare(long count, long total) {

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 /**
  * The result of checking a history.
  *
+ * @param tableReadCount the statements whose table version was checked
  * @param errors how often each error code failed a query
  * @param spooledPagesInOutages pages of SPOOLED results that were fetched during an outage, which exercise promise 3
  */
@@ -33,6 +34,8 @@ public record AuditReport(
         int queryCount,
         int faultCount,
         List<ClassCounts> classes,
+        List<ChangeCounts> changes,
+        int tableReadCount,
         List<FaultImpact> impacts,
         Map<String, Long> errors,
         long spooledPagesInOutages,
@@ -79,6 +82,8 @@ public record AuditReport(
                 queries.size(),
                 history.faults().size(),
                 classes,
+                ChangeCounts.summarizeChanges(history.changes()),
+                history.reads().size(),
                 Stream.concat(Stream.of(measureBaseline(history)), impacts).toList(),
                 queries.stream()
                         .flatMap(trace -> findFailureBeforeLastRow(trace).stream())

@@ -62,7 +62,7 @@ record FailureCheck(History history) {
         if (fault.kind() == Kind.FULL_DISK || fault.kind() == Kind.PACKET_LOSS) {
             return false;
         }
-        boolean hitsCoordinator = history.hitsCoordinator(fault, trace);
+        boolean hitsCoordinator = history.hitsCoordinator(fault, trace.coordinatorUrl());
         if (hitsCoordinator && isServedDuringShutdown(fault, request)) {
             return false;
         }

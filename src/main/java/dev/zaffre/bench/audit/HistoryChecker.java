@@ -30,7 +30,9 @@ public final class HistoryChecker {
                 .filter(fault -> fault.error() != null)
                 .map(fault -> new Violation(
                         Guarantee.RECOVERY, fault.time().endMs(), fault.getLabel() + ": " + fault.error()));
-        return Stream.of(ofQueries.stream(), ofFaults, releases.findLeaks())
+        Stream<Violation> ofChanges = history.changes().stream().flatMap(new ChangeCheck(history)::findViolations);
+        Stream<Violation> ofReads = new VersionCheck(history).findViolations();
+        return Stream.of(ofQueries.stream(), ofChanges, ofReads, ofFaults, releases.findLeaks())
                 .flatMap(Function.identity())
                 .sorted(comparingLong(Violation::timeMs))
                 .toList();

@@ -1,5 +1,6 @@
 package dev.zaffre.bench.audit;
 
+import dev.zaffre.bench.change.ChangeLoad;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.history.Header;
 import dev.zaffre.bench.history.HistoryClock;
@@ -21,11 +22,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs a mix beside a source of faults, and records its queries and the gauges of the nodes. Gauges cannot be
+ * Runs a mix and table changes beside a source of faults, and records them and the nodes' gauges. Gauges cannot be
  * attributed to queries, so a run ends with two periods in which they must be zero: one with a single export that is
  * SPOOLED but unread, and one without any query.
  */
-public record HistoryRecorder(RecordingClient recordingClient, DatasetSpec dataset, Map<String, URI> urlsByNode) {
+public record HistoryRecorder(
+        RecordingClient recordingClient, ChangeLoad changes, DatasetSpec dataset, Map<String, URI> urlsByNode) {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
     private static final Duration CHECKED_PERIOD = SAMPLE_INTERVAL.multipliedBy(3);
     private static final int IDLE_EXPORT_ROW_COUNT = 20_000;
@@ -35,7 +37,8 @@ public record HistoryRecorder(RecordingClient recordingClient, DatasetSpec datas
         void injectFaults(Duration duration) throws InterruptedException;
     }
 
-    public void recordRun(MixOptions options, FaultSource faults) throws InterruptedException {
+    public void recordRun(MixOptions options, FaultSource faults) throws IOException, InterruptedException {
+        changes.startClients();
         long warmUpEndMs = HistoryClock.getMillis() + options.warmUp().toMillis();
         recordingClient
                 .history()
@@ -52,6 +55,7 @@ public record HistoryRecorder(RecordingClient recordingClient, DatasetSpec datas
             runner.awaitWarmUp();
             faults.injectFaults(options.duration());
             runner.awaitClients();
+            changes.stopClients();
             recordingClient.runIdleExport(
                     "idle export",
                     generator.drawExport(QueryKind.E2, IDLE_EXPORT_ROW_COUNT, new SplittableRandom(options.seed())),

@@ -1,5 +1,6 @@
 package dev.zaffre.bench.audit;
 
+import dev.zaffre.bench.history.ChangeTrace;
 import dev.zaffre.bench.history.QueryTrace;
 import dev.zaffre.bench.history.Request;
 import dev.zaffre.bench.workload.WorkloadQuery;
@@ -14,7 +15,16 @@ public record Violation(Guarantee guarantee, long timeMs, String evidence) {
         RELEASE,
         ADMISSION,
         NO_HANG,
-        RECOVERY
+        RECOVERY,
+        CURRENT_READS,
+        ATOMIC_CHANGES,
+        CHANGE_PROGRESS
+    }
+
+    static Violation of(Guarantee guarantee, ChangeTrace change, String reason) {
+        String evidence =
+                "%s: %s of %s, during %s".formatted(reason, change.getLabel(), change.getPartition(), change.getTime());
+        return new Violation(guarantee, change.getTime().endMs(), evidence);
     }
 
     static Violation of(Guarantee guarantee, QueryTrace trace, Request request, String reason) {

@@ -20,7 +20,6 @@ public record AnswerSample(DatasetSpec dataset, List<Answer> answers) {
 
     /** Gives each kind of query an equal share of {@code timeLimit}, and starts no check after it. */
     public Result checkAnswers(Duration timeLimit) {
-        Oracle oracle = new Oracle(Dataset.create(dataset));
         Map<QueryKind, Queue<Answer>> pendingAnswers = new EnumMap<>(QueryKind.class);
         Map<QueryKind, Long> elapsedNanos = new EnumMap<>(QueryKind.class);
         for (Answer answer : answers) {
@@ -36,7 +35,7 @@ public record AnswerSample(DatasetSpec dataset, List<Answer> answers) {
                     pendingAnswers.entrySet(), comparing(entry -> elapsedNanos.getOrDefault(entry.getKey(), 0L)));
             Answer answer = next.getValue().remove();
             long checkStartNanos = System.nanoTime();
-            if (!oracle.isCorrect(answer)) {
+            if (!isCorrect(answer)) {
                 wrongAnswers.add(answer);
             }
             checkedCount++;
@@ -44,5 +43,10 @@ public record AnswerSample(DatasetSpec dataset, List<Answer> answers) {
             pendingAnswers.values().removeIf(Queue::isEmpty);
         }
         return new Result(checkedCount, wrongAnswers);
+    }
+
+    private boolean isCorrect(Answer answer) {
+        return answer.revisions().stream()
+                .anyMatch(revision -> new Oracle(Dataset.create(dataset, revision)).isCorrect(answer));
     }
 }

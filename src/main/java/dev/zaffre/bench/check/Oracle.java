@@ -6,7 +6,6 @@ import static java.util.Comparator.comparingLong;
 import dev.zaffre.bench.data.Customers;
 import dev.zaffre.bench.data.Dataset;
 import dev.zaffre.bench.data.Products;
-import dev.zaffre.bench.data.RowRange;
 import dev.zaffre.bench.data.Sales;
 import dev.zaffre.bench.data.SparseKeys;
 import dev.zaffre.bench.data.Stores;
@@ -65,8 +64,7 @@ public final class Oracle {
 
     /** Returns the {@link RowHash} of each result row, in result order. */
     public long[] computeRowHashes(WorkloadQuery query) {
-        RowRange range = sales.getRows(query.firstDay(), query.dayCount());
-        LongStream rows = LongStream.range(range.start(), range.end()).parallel();
+        LongStream rows = sales.streamRows(query.firstDay(), query.dayCount()).parallel();
         LongStream hashes = switch (query.kind()) {
             case D1 -> computeCategoryMargins(rows, "region_" + query.parameter());
             case D2 -> computeTopProducts(rows, "category_" + query.parameter());

@@ -39,8 +39,16 @@ public final class DatasetGenerator {
 
     /** Cuts each day of the shard into a multiple of {@code stripeFactor} stripes. */
     public DatasetGenerator(DatasetSpec spec, Shard shard, int stripeFactor) {
+        this(Dataset.create(spec), shard, stripeFactor);
+    }
+
+    public DatasetGenerator(DatasetSpec spec, DatasetRevision revision) {
+        this(Dataset.create(spec, revision), Shard.WHOLE, STRIPE_COUNT_FACTOR);
+    }
+
+    private DatasetGenerator(Dataset dataset, Shard shard, int stripeFactor) {
         this.stripeFactor = stripeFactor;
-        this.dataset = Dataset.create(spec);
+        this.dataset = dataset;
         this.shard = shard;
     }
 
@@ -61,6 +69,13 @@ public final class DatasetGenerator {
                     .toList();
             return fileSizes.stream().mapToLong(CompletableFuture::join).sum();
         }
+    }
+
+    /** Writes the sales of the revision's last append as one file. */
+    public void generateLastAppend(Path outputDirectory) throws IOException {
+        Sales sales = dataset.sales();
+        new GeneratedFile(GeneratedTable.ofSales(sales), "append", List.of(sales.getLastAppend()), ROW_GROUP_ROW_COUNT)
+                .write(outputDirectory);
     }
 
     /** Files of another dataset would mix with the new ones; other shards of the same dataset may share a directory. */

@@ -11,12 +11,12 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 
 /** A column whose {@code valueWriter} appends the value of a row index to a block. */
-record GeneratedColumn(String name, Type type, ObjLongConsumer<BlockBuilder> valueWriter) {
-    static GeneratedColumn ofLong(String name, Type type, LongUnaryOperator values) {
+public record GeneratedColumn(String name, Type type, ObjLongConsumer<BlockBuilder> valueWriter) {
+    public static GeneratedColumn ofLong(String name, Type type, LongUnaryOperator values) {
         return new GeneratedColumn(name, type, (builder, row) -> type.writeLong(builder, values.applyAsLong(row)));
     }
 
-    static GeneratedColumn ofString(String name, LongFunction<String> values) {
+    public static GeneratedColumn ofString(String name, LongFunction<String> values) {
         Type type = VarcharType.VARCHAR;
         return new GeneratedColumn(
                 name, type, (builder, row) -> type.writeSlice(builder, Slices.utf8Slice(values.apply(row))));

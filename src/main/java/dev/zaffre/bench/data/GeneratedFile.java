@@ -15,12 +15,12 @@ import java.util.Optional;
 import org.apache.parquet.format.CompressionCodec;
 
 /** One Parquet file of a generated table: the rows of {@code ranges}, in that order. */
-record GeneratedFile(GeneratedTable table, String name, List<RowRange> ranges, int rowGroupRowCount) {
+public record GeneratedFile(GeneratedTable table, String name, List<RowRange> ranges, int rowGroupRowCount) {
     /** The writer tries a dictionary on a column's first page, so small pages waste less time on unique values. */
     private static final int PAGE_ROW_COUNT = 8192;
 
     /** Writes the file under a temporary name first, so that an interrupted run leaves no truncated Parquet file. */
-    long write(Path dataDirectory) throws IOException {
+    public long write(Path dataDirectory) throws IOException {
         Path tableDirectory = Files.createDirectories(dataDirectory.resolve(table.name()));
         Path temporaryFile = tableDirectory.resolve("." + name + ".tmp");
         try (OutputStream output = Files.newOutputStream(temporaryFile);

@@ -10,8 +10,8 @@ import static io.trino.spi.type.TimestampType.TIMESTAMP_MICROS;
 
 import java.util.List;
 
-/** The name and the columns of each retail table. */
-record GeneratedTable(String name, List<GeneratedColumn> columns) {
+/** The name and the columns of a table, with those of each retail table. */
+public record GeneratedTable(String name, List<GeneratedColumn> columns) {
     static GeneratedTable ofSales(Sales sales) {
         return new GeneratedTable(
                 "sales",

@@ -33,8 +33,12 @@ public final class Products {
     private final RandomField subcategory;
     private final RandomField description;
     private final RandomField unitCost;
+    private final RandomField change;
+    private final DatasetRevision revision;
 
-    Products(long seed) {
+    Products(long seed, DatasetRevision revision) {
+        this.revision = revision;
+        change = new RandomField(seed, "change");
         keys = new SparseKeys(seed, "product_id");
         adjective = new RandomField(seed, "adjective");
         material = new RandomField(seed, "material");
@@ -56,26 +60,30 @@ public final class Products {
 
     /** Returns three lowercase words and a model code of up to six digits and capitals. */
     public String getName(long row) {
-        String code = Long.toString(Long.remainderUnsigned(modelCode.getLong(row), MODEL_CODE_COUNT), 36);
-        return adjective.getElement(row, ADJECTIVES) + " " + material.getElement(row, MATERIALS) + " "
-                + noun.getElement(row, NOUNS) + " " + code.toUpperCase(Locale.ROOT);
+        long index = getValueIndex(row);
+        String code = Long.toString(Long.remainderUnsigned(modelCode.getLong(index), MODEL_CODE_COUNT), 36);
+        return adjective.getElement(index, ADJECTIVES) + " " + material.getElement(index, MATERIALS) + " "
+                + noun.getElement(index, NOUNS) + " " + code.toUpperCase(Locale.ROOT);
     }
 
     public String getBrand(long row) {
-        return "brand_" + brand.getInt(row, BRAND_COUNT);
+        return "brand_" + brand.getInt(getValueIndex(row), BRAND_COUNT);
     }
 
     public String getCategory(long row) {
-        return "category_" + subcategory.getInt(row, SUBCATEGORY_COUNT) / (SUBCATEGORY_COUNT / CATEGORY_COUNT);
+        return "category_"
+                + subcategory.getInt(getValueIndex(row), SUBCATEGORY_COUNT) / (SUBCATEGORY_COUNT / CATEGORY_COUNT);
     }
 
     public String getSubcategory(long row) {
-        return "subcategory_" + subcategory.getInt(row, SUBCATEGORY_COUNT);
+        return "subcategory_" + subcategory.getInt(getValueIndex(row), SUBCATEGORY_COUNT);
     }
 
     String getDescription(long row) {
         StringBuilder text = new StringBuilder(DESCRIPTION_LENGTH + 16);
-        for (long wordIndex = row * DESCRIPTION_LENGTH; text.length() < DESCRIPTION_LENGTH; wordIndex++) {
+        for (long wordIndex = getValueIndex(row) * DESCRIPTION_LENGTH;
+                text.length() < DESCRIPTION_LENGTH;
+                wordIndex++) {
             text.append(description.getElement(wordIndex, DESCRIPTION_WORDS)).append(' ');
         }
         text.setCharAt(text.length() - 1, '.');
@@ -83,7 +91,14 @@ public final class Products {
     }
 
     public long getUnitCost(long row) {
-        return MINIMUM_COST + (long) unitCost.getInt(row, MAXIMUM_COST - MINIMUM_COST);
+        return MINIMUM_COST + (long) unitCost.getInt(getValueIndex(row), MAXIMUM_COST - MINIMUM_COST);
+    }
+
+    /** Returns the index of the row's random values. A changed row has other ones in each version. */
+    private long getValueIndex(long row) {
+        return change.getFraction(row) < revision.changedShare()
+                ? row + ((long) revision.productVersion() << Integer.SIZE)
+                : row;
     }
 
     private static String[] splitWords(String text) {

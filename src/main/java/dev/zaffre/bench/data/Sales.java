@@ -1,18 +1,27 @@
 package dev.zaffre.bench.data;
 
 import java.time.LocalDate;
+import java.util.stream.LongStream;
 
-/** The rows of {@code sales}, as functions of the row index. Rows are in date order; money is in cents. */
+/**
+ * The rows of {@code sales}, as functions of the row index. Rows are in date order, and followed by those of each
+ * append; money is in cents.
+ */
 public final class Sales {
     public static final LocalDate FIRST_DATE = LocalDate.of(2025, 1, 1);
     public static final int DAY_COUNT = 730;
     public static final int SECONDS_PER_DAY = 86_400;
+
+    /** Each append has sales of this many last dates. */
+    private static final int APPENDED_DAY_COUNT = 30;
 
     private static final long FIRST_EPOCH_DAY = FIRST_DATE.toEpochDay();
     private static final String[] CHANNELS = {"store", "store", "store", "web", "web", "mobile", "mobile", "phone"};
 
     private final Products products;
     private final Customers customers;
+    private final DatasetRevision revision;
+    private final long generatedRowCount;
     private final long rowsPerDay;
     /** The first {@code longDayCount} days have one more row than the others. */
     private final long longDayCount;
@@ -30,9 +39,11 @@ public final class Sales {
     private final RandomField quantity;
     private final RandomField markup;
 
-    Sales(DatasetSpec spec, Products products, Customers customers) {
+    Sales(DatasetSpec spec, DatasetRevision revision, Products products, Customers customers) {
+        this.revision = revision;
         this.products = products;
         this.customers = customers;
+        generatedRowCount = spec.saleCount();
         rowsPerDay = spec.saleCount() / DAY_COUNT;
         longDayCount = spec.saleCount() % DAY_COUNT;
         productPopularity = new SkewedDistribution(spec.productCount(), 100);
@@ -54,11 +65,34 @@ public final class Sales {
         return new RowRange(getFirstRow(firstDay), getFirstRow(firstDay + dayCount));
     }
 
+    /** Returns the rows of {@link #getRows}, and the appended rows of the same days. */
+    public LongStream streamRows(int firstDay, int dayCount) {
+        RowRange range = getRows(firstDay, dayCount);
+        long firstEpochDay = FIRST_EPOCH_DAY + firstDay;
+        return LongStream.concat(
+                LongStream.range(range.start(), range.end()),
+                LongStream.range(generatedRowCount, getLastAppend().end())
+                        .filter(row ->
+                                getEpochDay(row) >= firstEpochDay && getEpochDay(row) < firstEpochDay + dayCount));
+    }
+
+    RowRange getLastAppend() {
+        long end = generatedRowCount + (long) revision.appendCount() * revision.appendRowCount();
+        return new RowRange(end - revision.appendRowCount(), end);
+    }
+
     public long getId(long row) {
         return row + 1;
     }
 
     long getEpochDay(long row) {
+        if (row >= generatedRowCount) {
+            long offset = (row - generatedRowCount) % revision.appendRowCount();
+            return FIRST_EPOCH_DAY
+                    + DAY_COUNT
+                    - APPENDED_DAY_COUNT
+                    + offset * APPENDED_DAY_COUNT / revision.appendRowCount();
+        }
         boolean isInLongDay = row < longDayCount * (rowsPerDay + 1);
         return FIRST_EPOCH_DAY + (isInLongDay ? row / (rowsPerDay + 1) : (row - longDayCount) / rowsPerDay);
     }

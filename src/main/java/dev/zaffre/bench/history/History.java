@@ -11,9 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that was recorded of one run. */
-public record History(Header header, List<QueryTrace> queries, List<Fault> faults, List<Sample> samples) {
+public record History(
+        Header header,
+        List<QueryTrace> queries,
+        List<ChangeTrace> changes,
+        List<TableRead> reads,
+        List<Fault> faults,
+        List<Sample> samples) {
     /** Merges files of JSON lines, of which exactly one has the header. */
     public static History read(List<Path> files) throws IOException {
         List<Event> events = new ArrayList<>();
@@ -34,6 +41,8 @@ public record History(Header header, List<QueryTrace> queries, List<Fault> fault
         return new History(
                 headers.getFirst(),
                 selectEvents(events, QueryTrace.class),
+                selectEvents(events, ChangeTrace.class),
+                selectEvents(events, TableRead.class),
                 selectEvents(events, Fault.class),
                 selectEvents(events, Sample.class));
     }
@@ -42,9 +51,8 @@ public record History(Header header, List<QueryTrace> queries, List<Fault> fault
         return faults.stream().filter(fault -> fault.time().overlaps(time)).toList();
     }
 
-    /** Returns whether {@code fault} hit the coordinator of {@code query}, or any coordinator if none admitted it. */
-    public boolean hitsCoordinator(Fault fault, QueryTrace query) {
-        URI url = query.coordinatorUrl();
+    /** Returns whether {@code fault} hit the coordinator at {@code url}, or any coordinator if that is null. */
+    public boolean hitsCoordinator(Fault fault, @Nullable URI url) {
         return fault.target() == Fault.Target.COORDINATOR
                 && (url == null
                         || fault.nodes().stream()

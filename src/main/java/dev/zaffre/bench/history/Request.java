@@ -3,6 +3,9 @@ package dev.zaffre.bench.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.zaffre.bench.check.Digest;
 import dev.zaffre.client.QueryStatus.State;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A call of the client with its response. {@code offset} and {@code limit} are 0 unless it is a fetch. */
@@ -38,5 +41,19 @@ public record Request(Operation operation, long offset, long limit, Interval tim
     public record Failure(String code, String message) implements Response {
         public static final String CONNECTION_FAILED = "CONNECTION_FAILED";
         public static final String INVALID_RESPONSE = "INVALID_RESPONSE";
+
+        public static Failure of(Exception exception) {
+            return switch (exception) {
+                case ZaffreException error -> new Failure(error.getCode().name(), String.valueOf(error.getMessage()));
+                case IOException _ -> new Failure(CONNECTION_FAILED, exception.toString());
+                default -> new Failure(INVALID_RESPONSE, exception.toString());
+            };
+        }
+
+        public boolean isRetryable() {
+            return code.equals(CONNECTION_FAILED)
+                    || (!code.equals(INVALID_RESPONSE)
+                            && ErrorCode.valueOf(code).isRetryable());
+        }
     }
 }

@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.CallOptions;
 import org.apache.arrow.flight.CancelFlightInfoRequest;
@@ -32,6 +34,7 @@ import org.apache.arrow.flight.sql.FlightSqlUtils;
 import org.apache.arrow.flight.sql.impl.FlightSql.TicketStatementQuery;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,8 +99,7 @@ final class FlightSession implements QuerySession {
     @Override
     public Response fetchPage(ReadPlan plan, long offset, long limit) throws IOException {
         if (stream == null) {
-            OpenQuery open = requireNonNull(query);
-            stream = open.client().getStream(getTicket(open.info()), open.headers());
+            stream = openStream();
             nextBatch = readBatch(stream, 0);
         }
         Digest batch = nextBatch;
@@ -106,6 +108,21 @@ final class FlightSession implements QuerySession {
         }
         nextBatch = readBatch(stream, offset + batch.rowCount());
         return new Rows(batch.rowCount(), nextBatch == null, batch);
+    }
+
+    @Override
+    public Optional<List<List<String>>> fetchValues(long limit) throws IOException {
+        stream = openStream();
+        List<List<String>> rows = new ArrayList<>();
+        while (awaitBatch(stream)) {
+            VectorSchemaRoot batch = stream.getRoot();
+            IntStream.range(0, batch.getRowCount())
+                    .mapToObj(row -> batch.getFieldVectors().stream()
+                            .map(vector -> String.valueOf(vector.getObject(row)))
+                            .toList())
+                    .forEach(rows::add);
+        }
+        return Optional.of(rows);
     }
 
     @Override
@@ -145,15 +162,25 @@ final class FlightSession implements QuerySession {
         }
     }
 
-    /** Returns null at the end of the stream. Cancels the stream if no batch arrives within the timeout. */
+    private FlightStream openStream() {
+        OpenQuery open = requireNonNull(query);
+        return open.client().getStream(getTicket(open.info()), open.headers());
+    }
+
+    /** Returns null at the end of the stream. */
     private @Nullable Digest readBatch(FlightStream source, long offset) throws IOException {
+        return awaitBatch(source) ? submission.getDigestMode().digestBatch(source.getRoot(), offset) : null;
+    }
+
+    /** Returns false at the end of the stream. Cancels the stream if no batch arrives within the timeout. */
+    private boolean awaitBatch(FlightStream source) throws IOException {
         CompletableFuture<@Nullable Void> arrival = new CompletableFuture<>();
         var _ = arrival.orTimeout(timeout.toMillis(), MILLISECONDS).exceptionally(failure -> {
             source.cancel("No batch arrived within " + timeout, failure);
             return null;
         });
         try {
-            return sendCall(source::next) ? submission.getDigestMode().digestBatch(source.getRoot(), offset) : null;
+            return sendCall(source::next);
         } finally {
             arrival.complete(null);
         }

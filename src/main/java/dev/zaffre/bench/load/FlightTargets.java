@@ -6,7 +6,5 @@ import java.util.List;
 
 /** The coordinators that Flight SQL clients connect to. */
 public record FlightTargets(List<Coordinator> coordinators, ClientSecurity security) {
-    public static final FlightTargets NONE = new FlightTargets(List.of(), ClientSecurity.NONE);
-
     public record Coordinator(URI httpUrl, URI flightUrl) {}
 }

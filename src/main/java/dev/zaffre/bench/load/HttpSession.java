@@ -2,18 +2,22 @@ package dev.zaffre.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.bench.check.Digest;
 import dev.zaffre.bench.history.Protocol;
 import dev.zaffre.bench.history.Request.NotReady;
 import dev.zaffre.bench.history.Request.Response;
 import dev.zaffre.bench.history.Request.Rows;
 import dev.zaffre.client.FetchRequest;
+import dev.zaffre.client.JsonRowsDecoder;
 import dev.zaffre.client.PageDecoder;
 import dev.zaffre.client.PageFormat;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ZaffreClient;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One query of the HTTP API. */
@@ -50,6 +54,16 @@ final class HttpSession implements QuerySession {
                 .tryFetchPage(FetchRequest.of(offset, limit), decoder)
                 .<Response>map(page -> new Rows(page.rowCount(), page.isEndOfResults(), page.content()))
                 .orElseGet(NotReady::new);
+    }
+
+    @Override
+    public Optional<List<List<String>>> fetchValues(long limit) throws IOException {
+        return getQuery()
+                .tryFetchPage(FetchRequest.of(0, limit), new JsonRowsDecoder())
+                .map(page -> page.content()
+                        .valueStream()
+                        .map(row -> row.valueStream().map(JsonNode::asText).toList())
+                        .toList());
     }
 
     @Override

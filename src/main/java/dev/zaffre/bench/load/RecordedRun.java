@@ -1,6 +1,7 @@
 package dev.zaffre.bench.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.zaffre.bench.check.Digest;
 import dev.zaffre.bench.history.HistoryClock;
 import dev.zaffre.bench.history.Interval;
 import dev.zaffre.bench.history.Protocol;
@@ -20,11 +21,11 @@ import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.QueryStatus.State;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,14 +71,25 @@ final class RecordedRun implements ClientRun<QueryTrace> {
 
     @Override
     public Outcome read(ZaffreClient client) throws InterruptedException {
-        Response response = sendRequest(Operation.SUBMIT, 0, 0, () -> {
-            admission = session.submitQuery(plan);
-            return new Accepted();
-        });
+        Response response = submitQuery();
         if (admission == null) {
             return hasError(response, ErrorCode.BUSY) ? Outcome.REFUSED : Outcome.FAILED;
         }
         return plan.ending() == Ending.SUBMISSION ? Outcome.CLOSED : readPages();
+    }
+
+    /** Like {@link #read}, for a result of one page whose values the caller needs. */
+    void readValues(Consumer<List<List<String>>> rowConsumer) {
+        if (submitQuery() instanceof Accepted) {
+            awaitPage(
+                    0,
+                    () -> session.fetchValues(limit)
+                            .<Response>map(rows -> {
+                                rowConsumer.accept(rows);
+                                return new Rows(rows.size(), true, new Digest(rows.size(), 0));
+                            })
+                            .orElseGet(NotReady::new));
+        }
     }
 
     @Override
@@ -99,6 +111,13 @@ final class RecordedRun implements ClientRun<QueryTrace> {
                 admission == null ? null : admission.coordinatorUrl(),
                 admission == null ? null : admission.queryId(),
                 requests);
+    }
+
+    private Response submitQuery() {
+        return sendRequest(Operation.SUBMIT, 0, 0, () -> {
+            admission = session.submitQuery(plan);
+            return new Accepted();
+        });
     }
 
     private Outcome readPages() throws InterruptedException {
@@ -126,12 +145,15 @@ final class RecordedRun implements ClientRun<QueryTrace> {
         return Outcome.FAILED;
     }
 
-    /** Fetches until the page or an error arrives or the timeout passes. It halves a limit that is too large. */
     private Response awaitPage(long offset) {
+        return awaitPage(offset, () -> session.fetchPage(plan, offset, limit));
+    }
+
+    /** Fetches until the page or an error arrives or the timeout passes. It halves a limit that is too large. */
+    private Response awaitPage(long offset, Call fetch) {
         Deadline pageDeadline = Deadline.after(timeout);
         while (true) {
-            Response response =
-                    sendRequest(Operation.FETCH, offset, limit, () -> session.fetchPage(plan, offset, limit));
+            Response response = sendRequest(Operation.FETCH, offset, limit, fetch);
             if (hasError(response, ErrorCode.PAGE_TOO_LARGE) && limit > 1 && !isStream()) {
                 limit /= 2;
             } else if (!(response instanceof NotReady) || pageDeadline.hasPassed()) {
@@ -163,12 +185,8 @@ final class RecordedRun implements ClientRun<QueryTrace> {
         Response response;
         try {
             response = call.send();
-        } catch (ZaffreException e) {
-            response = new Failure(e.getCode().name(), String.valueOf(e.getMessage()));
-        } catch (IOException e) {
-            response = new Failure(Failure.CONNECTION_FAILED, e.toString());
-        } catch (RuntimeException e) {
-            response = new Failure(Failure.INVALID_RESPONSE, e.toString());
+        } catch (IOException | RuntimeException e) {
+            response = Failure.of(e);
         }
         requests.add(new Request(operation, offset, rowLimit, Interval.since(startMs), response));
         return response;

@@ -6,7 +6,9 @@ import dev.zaffre.bench.history.QueryTrace;
 import dev.zaffre.bench.load.ReadPlan.Ending;
 import dev.zaffre.bench.workload.QueryGenerator;
 import dev.zaffre.bench.workload.WorkloadQuery;
+import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.client.ZaffreClient;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,11 +41,43 @@ public record RecordingClient(
         history.accept(run.close());
     }
 
+    /**
+     * Runs a statement with a small result, and passes its values as text to {@code rowConsumer} unless it fails. It
+     * leaves it to the caller to add the trace to the history.
+     */
+    public QueryTrace runStatement(
+            String className, String sql, Protocol protocol, Consumer<List<List<String>>> rowConsumer)
+            throws InterruptedException {
+        Submission submission = new Submission(className, className, sql, null);
+        QuerySession session = createSession(submission, protocol == Protocol.CSV ? Protocol.HTTP : protocol);
+        RecordedRun run = new RecordedRun(
+                session, submission, ReadPlan.DASHBOARD, Deadline.now(), Deadline.after(timeout), timeout);
+        run.readValues(rowConsumer);
+        return run.close();
+    }
+
+    /** Returns a client that uses only one of the coordinators. The caller closes its {@link #client}. */
+    public RecordingClient openFor(URI coordinatorUrl) {
+        ClientSecurity security = flightTargets.security();
+        List<FlightTargets.Coordinator> coordinators = flightTargets.coordinators().stream()
+                .filter(coordinator -> coordinator.httpUrl().equals(coordinatorUrl))
+                .toList();
+        return new RecordingClient(
+                new ZaffreClient(List.of(coordinatorUrl), security),
+                protocols,
+                new FlightTargets(coordinators, security),
+                timeout,
+                history);
+    }
+
     private ClientRun<QueryTrace> createRun(Submission submission, ReadPlan plan, Deadline arrival, Deadline deadline) {
         Protocol protocol = protocols.get(Math.floorMod(submission.sql().hashCode(), protocols.size()));
-        QuerySession session = protocol == Protocol.FLIGHT
+        return new RecordedRun(createSession(submission, protocol), submission, plan, arrival, deadline, timeout);
+    }
+
+    private QuerySession createSession(Submission submission, Protocol protocol) {
+        return protocol == Protocol.FLIGHT
                 ? new FlightSession(client, flightTargets, submission, timeout)
                 : new HttpSession(client, submission, protocol);
-        return new RecordedRun(session, submission, plan, arrival, deadline, timeout);
     }
 }

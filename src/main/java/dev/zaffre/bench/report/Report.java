@@ -8,6 +8,9 @@ import dev.zaffre.bench.check.Answer;
 import dev.zaffre.bench.check.AnswerSample;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.data.Preset;
+import dev.zaffre.bench.event.EventLog;
+import dev.zaffre.bench.history.HistoryClock;
+import dev.zaffre.bench.history.Interval;
 import dev.zaffre.bench.load.Outcome;
 import dev.zaffre.bench.load.QueryRecord;
 import dev.zaffre.common.ErrorCode;
@@ -18,19 +21,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The result of a benchmark. Errors and wrong answers cover the whole run, and the classes only its measured queries.
  *
+ * @param startMs the epoch millisecond at which the measured period began
  * @param firstQueryMs the time to the last row of the run's first query, which is cold on a new cluster
  * @param errors how often each error code refused or failed a query
  * @param errorExamples one message for each error code
  */
 public record Report(
         String benchmark,
+        long startMs,
         double firstQueryMs,
         List<ClassReport> classes,
         DashboardReport dashboards,
+        List<EventReport> events,
         ClusterUsage cluster,
         Map<String, Long> errors,
         Map<String, String> errorExamples,
@@ -46,7 +53,8 @@ public record Report(
             List<QueryRecord> allRecords,
             List<QueryRecord> measuredRecords,
             ClusterUsage cluster,
-            DatasetSpec dataset) {
+            DatasetSpec dataset,
+            EventLog events) {
         List<ClassReport> classes = new ArrayList<>();
         measuredRecords.stream()
                 .collect(groupingBy(QueryRecord::className, TreeMap::new, toList()))
@@ -62,17 +70,20 @@ public record Report(
                 .filter(record -> record.outcome() == Outcome.WRONG)
                 .map(record -> new WrongAnswer(record.sql(), record.errorMessage()))
                 .toList();
+        DashboardReport dashboards = DashboardReport.of(measuredRecords);
         return new Report(
                 benchmark,
+                events.startMs(),
                 allRecords.getFirst().lastRowMillis(),
                 classes,
-                DashboardReport.of(measuredRecords),
+                dashboards,
+                EventReport.listEvents(events, dashboards),
                 cluster,
                 messages.stream().collect(groupingBy(Report::getErrorCode, TreeMap::new, counting())),
                 errorExamples,
                 0,
                 wrongPages,
-                new AnswerSample(dataset, listAnswersSlowestFirst(allRecords)));
+                new AnswerSample(dataset, listAnswersSlowestFirst(allRecords, events)));
     }
 
     /** Returns this report with every answer checked. */
@@ -85,9 +96,11 @@ public record Report(
         }
         return new Report(
                 benchmark,
+                startMs,
                 firstQueryMs,
                 classes,
                 dashboards,
+                events,
                 cluster,
                 errors,
                 errorExamples,
@@ -103,19 +116,27 @@ public record Report(
                 / uncheckedAnswers.dataset().saleCount();
     }
 
-    /** Returns whether no answer was wrong and no query failed. Refusals are normal under overload. */
+    /** Returns whether no answer was wrong and no query or event failed. Refusals are normal under overload. */
     public boolean isSuccessful() {
-        return wrongAnswers.isEmpty() && Set.of(ErrorCode.BUSY.name()).containsAll(errors.keySet());
+        return wrongAnswers.isEmpty()
+                && events.stream().allMatch(event -> event.error() == null)
+                && Set.of(ErrorCode.BUSY.name()).containsAll(errors.keySet());
     }
 
     /** A query that a fault has delayed is the most likely to be wrong. */
-    private static List<Answer> listAnswersSlowestFirst(List<QueryRecord> records) {
+    private static List<Answer> listAnswersSlowestFirst(List<QueryRecord> records, EventLog events) {
         return records.stream()
                 .filter(record -> record.outcome() != Outcome.WRONG)
                 .sorted(Comparator.comparingLong(record -> record.arrivalNanos() - record.endNanos()))
-                .map(QueryRecord::answer)
-                .filter(answer -> answer != null && answer.isCheckable())
+                .flatMap(record -> Stream.ofNullable(record.answer())
+                        .filter(Answer::isCheckable)
+                        .map(answer -> answer.withRevisions(events.listRevisions(getTimeToFirstPage(record)))))
                 .toList();
+    }
+
+    private static Interval getTimeToFirstPage(QueryRecord record) {
+        long arrivalMs = HistoryClock.toMillis(record.arrivalNanos());
+        return new Interval(arrivalMs, arrivalMs + (long) Math.ceil(record.firstPageMillis()));
     }
 
     private static String getErrorCode(String message) {

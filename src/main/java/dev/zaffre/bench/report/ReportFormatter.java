@@ -1,8 +1,11 @@
 package dev.zaffre.bench.report;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.errorprone.annotations.FormatMethod;
 import dev.zaffre.common.TextTable;
 import dev.zaffre.common.Units;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,11 +26,14 @@ public final class ReportFormatter {
     public static String formatReport(Report report) {
         ClusterUsage cluster = report.cluster();
         StringBuilder text = new StringBuilder();
-        text.append(format("%s: %.1f s measured%n%n", report.benchmark(), cluster.seconds()))
+        text.append(format(
+                        "%s: %.1f s measured, from %s%n%n",
+                        report.benchmark(), cluster.seconds(), Instant.ofEpochMilli(report.startMs())))
                 .append(formatCounts(report))
                 .append("\nMilliseconds, as p50 / p99 / max:\n")
                 .append(formatTimes(report))
                 .append(formatDashboards(report.dashboards()))
+                .append(formatEvents(report.events()))
                 .append(format("%nFirst query: %s ms%n", formatMillis(report.firstQueryMs())));
         if (!cluster.cpuCoresByNode().isEmpty()) {
             text.append(format(
@@ -108,6 +114,19 @@ public final class ReportFormatter {
             text.append(format("; worst %s, from %d s%n", formatMillis(worst.p99()), windows.indexOf(worst)));
         }
         return text.toString();
+    }
+
+    private static String formatEvents(List<EventReport> events) {
+        List<String> header = List.of("event", "from s", "took ms", "worst dashboard p99", "error");
+        List<List<String>> rows = events.stream()
+                .map(event -> List.of(
+                        event.kind().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                        format("%.1f", event.startSeconds()),
+                        format("%,d", event.durationMs()),
+                        formatMillis(event.worstP99Ms()),
+                        requireNonNullElse(event.error(), "-")))
+                .toList();
+        return rows.isEmpty() ? "" : "\n" + new TextTable(header, index -> index > 0).formatRows(rows);
     }
 
     private static String formatRoles(ClusterUsage cluster) {

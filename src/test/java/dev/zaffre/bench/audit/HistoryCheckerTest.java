@@ -218,7 +218,12 @@ class HistoryCheckerTest {
 
     private History createHistory() {
         return new History(
-                new Header(new DatasetSpec(1, 1000, 100, 100), 1, TIMEOUT_MS, 0, URLS), queries, faults, samples);
+                new Header(new DatasetSpec(1, 1000, 100, 100), 1, TIMEOUT_MS, 0, URLS),
+                queries,
+                List.of(),
+                List.of(),
+                faults,
+                samples);
     }
 
     private void addOutage(long startMs, long endMs) {

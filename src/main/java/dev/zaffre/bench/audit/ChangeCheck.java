@@ -1,0 +1,122 @@
+package dev.zaffre.bench.audit;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.zaffre.bench.audit.Violation.Guarantee;
+import dev.zaffre.bench.history.ChangeRequest.Operation;
+import dev.zaffre.bench.history.ChangeResult;
+import dev.zaffre.bench.history.ChangeTrace;
+import dev.zaffre.bench.history.ChangeTrace.Attempt;
+import dev.zaffre.bench.history.Fault;
+import dev.zaffre.bench.history.Fault.Target;
+import dev.zaffre.bench.history.History;
+import dev.zaffre.bench.history.Interval;
+import dev.zaffre.bench.history.Request.Failure;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Checks the responses to table changes: their row counts, their errors and their times. */
+record ChangeCheck(History history) {
+    /** Changes resume within this time of the loss of a node, and of the end of an outage. */
+    private static final Duration RESUMPTION_LIMIT = Duration.ofSeconds(15);
+
+    Stream<Violation> findViolations(ChangeTrace change) {
+        return Stream.of(findWrongResult(change), findForbiddenError(change), findStall(change))
+                .flatMap(Optional::stream);
+    }
+
+    /** Exactly one attempt takes effect, which may be one that failed. The others must say that they changed nothing. */
+    private static Optional<Violation> findWrongResult(ChangeTrace change) {
+        ChangeResult noEffect =
+                change.request().operation() == Operation.APPEND ? ChangeResult.REPEAT : ChangeResult.NO_ROWS;
+        List<ChangeResult> results = change.attempts().stream()
+                .map(Attempt::result)
+                .filter(Objects::nonNull)
+                .toList();
+        List<ChangeResult> effects =
+                results.stream().filter(result -> !result.equals(noEffect)).toList();
+        boolean isCorrect = effects.isEmpty()
+                ? change.expectedResult().equals(noEffect)
+                        || results.size() < change.attempts().size()
+                : effects.equals(List.of(change.expectedResult()));
+        return isCorrect
+                ? Optional.empty()
+                : Optional.of(Violation.of(
+                        Guarantee.ATOMIC_CHANGES,
+                        change,
+                        "The results are " + results + ", expected " + change.expectedResult() + " once"));
+    }
+
+    private Optional<Violation> findForbiddenError(ChangeTrace change) {
+        return change.attempts().stream()
+                .filter(attempt -> !change.isRedundant(attempt) && !isPermitted(attempt))
+                .findFirst()
+                .map(attempt -> Violation.of(Guarantee.CHANGE_PROGRESS, change, "No fault permits " + attempt));
+    }
+
+    /** An error must be retryable, and occur during a fault or while changes resume after it. */
+    private boolean isPermitted(Attempt attempt) {
+        Failure failure = attempt.failure();
+        return failure == null
+                || (failure.isRetryable()
+                        && history.faults().stream()
+                                .anyMatch(fault ->
+                                        fault.time().extendBy(RESUMPTION_LIMIT).overlaps(attempt.time())));
+    }
+
+    /** Each fault restarts the limit, and only the time counts in which the change could have been confirmed. */
+    private Optional<Violation> findStall(ChangeTrace change) {
+        Interval time = change.getTime();
+        RangeSet<Long> availableTime = computeAvailableTime(change);
+        long[] boundaries = LongStream.concat(
+                        LongStream.of(time.startMs(), time.endMs()),
+                        history.findFaults(time).stream()
+                                .mapToLong(fault -> fault.time().startMs()))
+                .sorted()
+                .toArray();
+        long stallMs = IntStream.range(1, boundaries.length)
+                .mapToLong(index -> sumLengths(
+                        availableTime.subRangeSet(Range.closedOpen(boundaries[index - 1], boundaries[index]))))
+                .max()
+                .orElseThrow();
+        if (change.isApplied() && stallMs <= RESUMPTION_LIMIT.toMillis()) {
+            return Optional.empty();
+        }
+        String reason = "No confirmation for %d ms; the last of %d attempts is %s"
+                .formatted(stallMs, change.attempts().size(), change.attempts().getLast());
+        return Optional.of(Violation.of(Guarantee.CHANGE_PROGRESS, change, reason));
+    }
+
+    /** Leaves out outages, faults of every coordinator that the change tried, and waits for a failed coordinator. */
+    private RangeSet<Long> computeAvailableTime(ChangeTrace change) {
+        RangeSet<Long> time = TreeRangeSet.create(List.of(toRange(change.getTime())));
+        for (Fault fault : history.findFaults(change.getTime())) {
+            List<Attempt> hitAttempts = change.attempts().stream()
+                    .filter(attempt -> history.hitsCoordinator(fault, attempt.coordinatorUrl()))
+                    .toList();
+            RangeSet<Long> faultTime = time.subRangeSet(toRange(fault.time()));
+            if (fault.target() == Target.OUTAGE || hitAttempts.equals(change.attempts())) {
+                faultTime.clear();
+            } else {
+                hitAttempts.forEach(attempt -> faultTime.remove(toRange(attempt.time())));
+            }
+        }
+        return time;
+    }
+
+    private static Range<Long> toRange(Interval time) {
+        return Range.closedOpen(time.startMs(), time.endMs());
+    }
+
+    private static long sumLengths(RangeSet<Long> ranges) {
+        return ranges.asRanges().stream()
+                .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
+                .sum();
+    }
+}

@@ -1,0 +1,11 @@
+package dev.zaffre.bench.event;
+
+/** The routine events that dashboards should not notice. */
+public enum EventKind {
+    /** A new version of {@code product}. */
+    REPLACEMENT,
+    /** New rows of {@code sales}. */
+    APPEND,
+    /** A restart of every worker, one at a time. */
+    ROLLING_RESTART
+}

@@ -1,0 +1,22 @@
+package dev.zaffre.bench.history;
+
+import org.jspecify.annotations.Nullable;
+
+/** The arguments of a {@code table} command, apart from its files. */
+public record ChangeRequest(
+        Operation operation,
+        String table,
+        @Nullable String predicate,
+        @Nullable String requestId) {
+    public enum Operation {
+        ADD,
+        REPLACE,
+        DROP,
+        APPEND,
+        DELETE
+    }
+
+    public ChangeRequest(Operation operation, String table) {
+        this(operation, table, null, null);
+    }
+}

@@ -1,0 +1,57 @@
+package dev.zaffre.cli;
+
+import static dev.zaffre.cli.WriterOption.CHANGE_TIMEOUT;
+import static dev.zaffre.storage.TableAdministration.APPEND_ROWS;
+import static dev.zaffre.storage.TableAdministration.CHANGE_TABLE;
+import static dev.zaffre.storage.TableAdministration.DELETE_ROWS;
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.bench.change.TableClient;
+import dev.zaffre.bench.history.ChangeRequest;
+import dev.zaffre.bench.history.ChangeResult;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.TableAdministration.Deletion;
+import dev.zaffre.storage.TableAdministration.RowCounts;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
+
+/** Sends a benchmark's table changes as the {@code table} command does. */
+record RpcTableClient(URI coordinatorUrl, WriterOption writer) implements TableClient {
+    @Override
+    public ChangeResult sendChange(ChangeRequest request, Path directory) throws IOException {
+        String table = request.table();
+        Source source = new Source(directory.toAbsolutePath().toString(), /* onWorkers= */ false, 0);
+        try {
+            return switch (request.operation()) {
+                case ADD -> changeTable(new TableChange(Action.ADD, table, source));
+                case REPLACE -> changeTable(new TableChange(Action.REPLACE, table, source));
+                case DROP -> changeTable(new TableChange(Action.DROP, table, null));
+                case APPEND ->
+                    toResult(writer.call(
+                            APPEND_ROWS,
+                            new Append(table, source, request.predicate(), request.requestId()),
+                            CHANGE_TIMEOUT));
+                case DELETE ->
+                    toResult(writer.call(
+                            DELETE_ROWS, new Deletion(table, requireNonNull(request.predicate())), CHANGE_TIMEOUT));
+            };
+        } catch (CompletionException e) {
+            throw ZaffreException.from(e);
+        }
+    }
+
+    private ChangeResult changeTable(TableChange change) throws IOException {
+        writer.call(CHANGE_TABLE, change, CHANGE_TIMEOUT);
+        return ChangeResult.NO_ROWS;
+    }
+
+    private static ChangeResult toResult(RowCounts counts) {
+        return new ChangeResult(counts.appendedRowCount(), counts.deletedRowCount(), counts.isRepeat());
+    }
+}
