@@ -60,11 +60,13 @@ final class SectionArchive {
     SectionArchive(Path sectionDirectory) {
         this.sectionDirectory = sectionDirectory;
         directory = sectionDirectory.resolve("saved");
-        try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
+        try (Stream<Path> paths = Files.list(directory)) {
             paths.map(path -> path.resolveSibling(MoreFiles.getNameWithoutExtension(path)))
                     .distinct()
                     .toList()
                     .forEach(this::readEntry);
+        } catch (NoSuchFileException _) {
+            // The first copy creates the directory.
         } catch (IOException | UncheckedIOException e) {
             LOGGER.warn("Cannot list the saved images in {}: {}", directory, e.toString());
         }

@@ -1,6 +1,5 @@
 package dev.zaffre.broadcast.cache;
 
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -11,7 +10,6 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -33,9 +31,8 @@ import java.util.function.ToLongFunction;
 public final class SectionFile implements AutoCloseable {
     private final Path directory;
 
-    @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
-    private final Arena arena = Arena.ofShared();
-    /** Keeps the mapping alive while a chunk is copied out. */
+    private final MemorySegment mapping;
+    /** Keeps {@link #mapping} valid while it is accessed. */
     private final ReentrantReadWriteLock mappingLock = new ReentrantReadWriteLock();
 
     private volatile MemorySegment content;
@@ -51,20 +48,25 @@ public final class SectionFile implements AutoCloseable {
     @GuardedBy("this")
     private final Map<Integer, CompletableFuture<?>> downloadsByStripe = new HashMap<>();
 
-    @GuardedBy("this")
-    private boolean closed;
+    private volatile boolean closed;
 
-    private SectionFile(Path directory, FileChannel channel, long size) throws IOException {
+    private SectionFile(Path directory, Path path, long size) throws IOException {
         this.directory = directory;
-        content = channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena);
+        mapping = FileMappings.mapFile(path, size);
+        content = mapping;
         NativeMemory.adviseHugePages(content.address(), size);
         checksums = new long[Chunks.getCount(size)];
     }
 
     /** Creates a file of {@code size} zero bytes, or throws DISK_FULL. */
     static SectionFile createEmpty(Path directory, long size) {
-        try (FileChannel channel = openUnlinked(directory, size)) {
-            return new SectionFile(directory, channel, size);
+        try {
+            Path path = createPath(directory);
+            try {
+                return new SectionFile(directory, path, size);
+            } finally {
+                Files.delete(path);
+            }
         } catch (IOException e) {
             throw createDiskException(directory, e);
         }
@@ -75,18 +77,22 @@ public final class SectionFile implements AutoCloseable {
      * the section.
      */
     public static SectionFile write(Path directory, long maxSize, ToLongFunction<Buffer> writer) {
-        try (FileChannel channel = openUnlinked(directory, maxSize)) {
-            SectionFile file = new SectionFile(directory, channel, maxSize);
-            try {
-                long size = writer.applyAsLong(file.getBuffer());
-                file.content = file.content.asSlice(0, size);
-                channel.truncate(size);
-                file.checksums = Chunks.computeChecksums(file.content);
-                file.publishChunks(0, file.checksums.length);
-                return file;
-            } catch (IOException | RuntimeException | Error e) {
-                file.close();
-                throw e;
+        try {
+            Path path = createPath(directory);
+            try (FileChannel channel = FileChannel.open(path, WRITE)) {
+                SectionFile file = new SectionFile(directory, path, maxSize);
+                try {
+                    Files.delete(path);
+                    long size = writer.applyAsLong(file.getBuffer());
+                    channel.truncate(size);
+                    file.completeContent(size);
+                    return file;
+                } catch (IOException | RuntimeException | Error e) {
+                    file.close();
+                    throw e;
+                }
+            } finally {
+                Files.deleteIfExists(path);
             }
         } catch (IOException | UncheckedIOException | InternalError e) {
             throw createDiskException(directory, e);
@@ -120,7 +126,7 @@ public final class SectionFile implements AutoCloseable {
         }
         mappingLock.writeLock().lock();
         try {
-            arena.close();
+            FileMappings.unmapFile(mapping);
         } finally {
             mappingLock.writeLock().unlock();
         }
@@ -168,19 +174,27 @@ public final class SectionFile implements AutoCloseable {
 
     /** Reads the whole file, which also faults its pages in, and returns whether it matches its checksums. */
     boolean verifyContent() {
-        return !hasDamagedChunk && Arrays.equals(Chunks.computeChecksums(content), checksums);
+        return !hasDamagedChunk && readContent(_ -> Arrays.equals(Chunks.computeChecksums(content), checksums));
     }
 
     /** Removes the pages from this process. */
     void unloadPages() {
-        content.unload();
+        if (mappingLock.readLock().tryLock()) {
+            try {
+                if (!closed) {
+                    FileMappings.unloadPages(content);
+                }
+            } finally {
+                mappingLock.readLock().unlock();
+            }
+        }
     }
 
     /** Stores a chunk that matches {@code checksum}, unless the file is closed. */
     void storeChunk(int chunkIndex, MemorySegment chunk, long checksum) {
         mappingLock.readLock().lock();
         try {
-            if (arena.scope().isAlive()) {
+            if (!closed) {
                 Chunks.slice(content, chunkIndex).copyFrom(chunk);
                 checksums[chunkIndex] = checksum;
                 publishChunks(chunkIndex, chunkIndex + 1);
@@ -204,7 +218,7 @@ public final class SectionFile implements AutoCloseable {
     boolean copyChunk(int chunkIndex, MemorySegment target) {
         mappingLock.readLock().lock();
         try {
-            if (!arena.scope().isAlive() || hasDamagedChunk) {
+            if (closed || hasDamagedChunk) {
                 return false;
             }
             if (!matchesChecksum(
@@ -221,7 +235,7 @@ public final class SectionFile implements AutoCloseable {
     <T> T readContent(Function<Buffer, T> reader) {
         mappingLock.readLock().lock();
         try {
-            if (!arena.scope().isAlive()) {
+            if (closed) {
                 throw new ZaffreException(
                         ErrorCode.DATA_UNAVAILABLE, "The file of a broadcast section has been deleted");
             }
@@ -248,13 +262,13 @@ public final class SectionFile implements AutoCloseable {
         notifyAll();
     }
 
-    private static FileChannel openUnlinked(Path directory, long size) throws IOException {
-        Path path = Files.createTempFile(directory, "section-", "");
-        try {
-            DiskSpace.allocateBlocks(path, size);
-            return FileChannel.open(path, READ, WRITE);
-        } finally {
-            Files.delete(path);
-        }
+    private void completeContent(long size) {
+        content = mapping.asSlice(0, size);
+        checksums = Chunks.computeChecksums(content);
+        publishChunks(0, checksums.length);
+    }
+
+    private static Path createPath(Path directory) throws IOException {
+        return Files.createTempFile(directory, "section-", "");
     }
 }

@@ -14,7 +14,6 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.testing.OperatorHarness;
-import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +24,7 @@ class LargeSectionIT {
     private static final int ROW_COUNT = (1 << 28) + 1000;
 
     @Test
-    void sectionAboveTwoGibibytesIsSentAndRead(@TempDir Path directory) throws IOException {
+    void sectionAboveTwoGibibytesIsSentAndRead(@TempDir Path directory) {
         try (CacheNode source = new CacheNode(directory);
                 CacheNode receiver = new CacheNode(directory);
                 OperatorHarness harness = new OperatorHarness(1)) {
@@ -45,7 +44,7 @@ class LargeSectionIT {
         waitUntil("every file is deleted", () -> directory.toFile().list().length == 0);
     }
 
-    /** Writes only the first and the last string, so that the source's file takes no disk space. */
+    /** Writes only the first and the last string, so that the source's other pages are never written to disk. */
     private static long writeSparseColumn(Buffer target) {
         SectionCursor cursor = new SectionCursor(target);
         cursor.writeLong(ROW_COUNT);
