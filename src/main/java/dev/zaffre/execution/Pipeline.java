@@ -82,8 +82,14 @@ public final class Pipeline {
         return null;
     }
 
-    /** Frees the scratch memory of the operators whose last output is not in use. A sink is done with a batch at once. */
+    /**
+     * Frees the scratch memory of the operators whose last output is not in use. The sink must accept a batch while it is
+     * blocked, and be done with it at once: each call gives it one pending slice.
+     */
     public void releaseBuffers() {
+        if (stages.getLast().hasPendingInput()) {
+            stages.getLast().addNextSlice();
+        }
         for (int index = stages.size() - 1; index >= firstOpenIndex; index--) {
             PipelineStage stage = stages.get(index);
             stage.operator.releaseBuffers();
