@@ -11,9 +11,12 @@ import dev.zaffre.sql.parser.Lexer;
 import dev.zaffre.sql.parser.Token;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Plans a SQL condition on the rows of one stored table. */
 public final class PredicatePlanner {
+    private static final Pattern LINE_NUMBER = Pattern.compile("(?<=^At line )\\d+");
+
     private record SchemaCatalog(List<TableSchema> tables) implements Catalog {
         @Override
         public List<TableSchema> listTables() {
@@ -40,13 +43,17 @@ public final class PredicatePlanner {
             requireOneExpression(predicate);
             return findScan(new QueryPlanner(new SchemaCatalog(tables), Configuration.DEFAULTS).plan(sql), tableName);
         } catch (ZaffreException e) {
-            throw new ZaffreException(e.getCode(), "Invalid predicate: " + e.getMessage(), e);
+            // The predicate starts in the second line of the statement.
+            String message = LINE_NUMBER
+                    .matcher(String.valueOf(e.getMessage()))
+                    .replaceFirst(match -> Integer.toString(Integer.parseInt(match.group()) - 1));
+            throw new ZaffreException(e.getCode(), "Invalid predicate: " + message, e);
         }
     }
 
     private static void requireOneExpression(String predicate) {
         int depth = 0;
-        for (Token token : Lexer.tokenize(predicate)) {
+        for (Token token : Lexer.tokenize("\n" + predicate)) {
             if (token.is("(")) {
                 depth++;
             } else if (token.is(")") && --depth < 0) {

@@ -55,6 +55,11 @@ final class CatalogChange implements AutoCloseable {
         return publisher.commitUpdate(id, update);
     }
 
+    /** Blocks until every later statement on every coordinator sees what {@link #readLatestTables} has returned. */
+    void confirmLatestTables() {
+        publisher.confirmLatestVersion();
+    }
+
     @Override
     public void close() {
         publisher.endChange(id);

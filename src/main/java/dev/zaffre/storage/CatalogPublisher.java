@@ -118,6 +118,11 @@ final class CatalogPublisher {
                         : Optional.of(update.applyTo(latest, workerIds)));
     }
 
+    /** See {@link CatalogChange#confirmLatestTables}. */
+    void confirmLatestVersion() {
+        var _ = commitRoot((_, _) -> Optional.empty());
+    }
+
     /** Aborts the changes that have failed here, and those of the coordinators that have lost their leases. Blocks. */
     void abortAbandonedChanges() {
         CatalogFollower.LoadedVersion version = follower.findLoadedVersion();

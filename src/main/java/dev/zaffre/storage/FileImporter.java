@@ -41,8 +41,10 @@ final class FileImporter {
         int replicaCount =
                 source.replicaCount() > 0 ? source.replicaCount() : chooseReplicaCount(workers.size(), tables);
         WorkerCalls.requireWorkers(replicaCount, workers.size());
-        ImportTarget target = new ImportTarget(
-                tableName, ImportOptions.forNewTable(clusteringKey), replicaCount, state.drainedWorkerIds());
+        ImportOptions options = tables.findTable(tableName).isPresent()
+                ? ImportOptions.forReplacement(clusteringKey)
+                : ImportOptions.forNewTable(clusteringKey);
+        ImportTarget target = new ImportTarget(tableName, options, replicaCount, state.drainedWorkerIds());
         return source.onWorkers()
                 ? openShards(target, source, state, workers)
                 : new CoordinatorImport(

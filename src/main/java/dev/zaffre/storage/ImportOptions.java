@@ -15,15 +15,26 @@ import java.util.List;
  * @param clusteringKey the columns by which the rows of each file are sorted
  * @param knownColumns columns that the table has already, which decide how partition directories are read
  * @param salt is mixed into the file ids unless it is 0, so that a table can have the same content twice
+ * @param isBackground whether queries may be reading the table, so that the conversion leaves them most of the cores
  */
-public record ImportOptions(List<String> clusteringKey, List<Column> knownColumns, long salt) {
+public record ImportOptions(List<String> clusteringKey, List<Column> knownColumns, long salt, boolean isBackground) {
+    private static final int CORES_PER_BACKGROUND_THREAD = 4;
+
     static ImportOptions forNewTable(List<String> clusteringKey) {
-        return new ImportOptions(clusteringKey, List.of(), 0);
+        return new ImportOptions(clusteringKey, List.of(), 0, false);
+    }
+
+    static ImportOptions forReplacement(List<String> clusteringKey) {
+        return new ImportOptions(clusteringKey, List.of(), 0, true);
     }
 
     static ImportOptions forAppend(Manifest table) {
         return new ImportOptions(
-                table.clusteringKey(), Manifest.listStoredColumns(table.schema().columns()), createSalt());
+                table.clusteringKey(), Manifest.listStoredColumns(table.schema().columns()), createSalt(), true);
+    }
+
+    int getThreadCount() {
+        return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), isBackground ? CORES_PER_BACKGROUND_THREAD : 1);
     }
 
     static long createSalt() {

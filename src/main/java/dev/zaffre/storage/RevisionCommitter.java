@@ -49,10 +49,13 @@ final class RevisionCommitter {
                     }
                     continue;
                 }
+                if (revision.isEmpty()) {
+                    change.confirmLatestTables();
+                    return revision;
+                }
                 revision.reassignNewFiles(entries ->
                         workerCalls.evacuateFiles(entries, base.getState().drainedWorkerIds()));
-                if (revision.isEmpty()
-                        || change.commitTable(base, table.getManifest().schema().name(), revision.createManifest())) {
+                if (change.commitTable(base, table.getManifest().schema().name(), revision.createManifest())) {
                     return revision;
                 }
             }

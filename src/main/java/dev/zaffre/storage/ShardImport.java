@@ -124,7 +124,10 @@ final class ShardImport implements FileImport {
         return textColumns.isEmpty()
                 ? shards
                 : importShards(
-                        workers, directory, new ImportOptions(options.clusteringKey(), knownColumns, options.salt()));
+                        workers,
+                        directory,
+                        new ImportOptions(
+                                options.clusteringKey(), knownColumns, options.salt(), options.isBackground()));
     }
 
     private static Map<String, Type> inferPartitionTypes(List<Shard> shards, ImportOptions options) {

@@ -95,8 +95,7 @@ public final class SourceTable {
 
     /** Returns this table as segment files in {@code staging}, which are what a cluster stores. */
     SourceTable convert(StagingDirectory staging) throws IOException {
-        try (ExecutorService executor =
-                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(options.getThreadCount())) {
             List<Future<SourceFile>> conversions = files.stream()
                     .map(file -> executor.submit(() -> file.convert(options.clusteringKey(), staging.createFilePath())))
                     .toList();

@@ -102,7 +102,8 @@ class RowChangeTest {
     void aRefusedChangeLeavesNoRowsAndNoFiles() {
         Source source = writeSource(selectIds(300, 310));
 
-        assertThatThrownBy(() -> append(source, "absent = 1", null)).hasMessageContainingAll("predicate", "absent");
+        assertThatThrownBy(() -> append(source, "absent = 1", null))
+                .hasMessageContainingAll("predicate", "line 1, column 1", "absent");
         assertThatThrownBy(() -> append(source, "100 / (id - 250) = 0", null)).hasMessageContaining("by zero");
         assertThatThrownBy(() -> delete("id IN (SELECT max(id) FROM t)")).hasMessageContaining("subquery");
         assertThatThrownBy(() -> delete("id > 0 LIMIT 1")).hasMessageContaining("predicate");

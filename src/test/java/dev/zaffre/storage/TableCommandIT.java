@@ -40,9 +40,17 @@ class TableCommandIT {
         assertThat(ZaffreCommand.run("table", "drop", "v", getStateOption()).errorOutput())
                 .contains("Table v does not exist");
 
+        Object[] append = {"table", "append", "t", "--data", source, "--replace-where", "x > 1", getStateOption()};
+        assertThat(ZaffreCommand.run(append).assertSuccess()).contains("Deleted 99 rows", "Appended 101 rows");
+        assertThat(ZaffreCommand.run("table", "delete", "t", "--where", "x = 100", getStateOption())
+                        .assertSuccess())
+                .contains("Deleted 1 row from t");
+
         stopCluster();
         startCluster();
-        assertThat(runSql("SELECT sum(x) FROM t").assertSuccess()).contains("5050");
+
+        assertThat(ZaffreCommand.run(append).assertSuccess()).contains("Nothing changed");
+        assertThat(runSql("SELECT sum(x) FROM t").assertSuccess()).contains("4951");
         assertThat(ZaffreCommand.run("table", "list", getStateOption()).assertSuccess())
                 .containsPattern("(?m)^u .* 101 .* 2 of 2$")
                 .doesNotContainPattern("(?m)^(bad|state)");
@@ -55,6 +63,7 @@ class TableCommandIT {
                 "--data",
                 root.resolve("data"),
                 "--workers=2",
+                "--cluster-by=T:X",
                 "--port=0",
                 "--set=node.warm_up=0",
                 getStateOption());
