@@ -1,5 +1,8 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.TableAdministration.Append;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
@@ -9,11 +12,14 @@ import dev.zaffre.storage.manifest.ManifestCodec;
 import dev.zaffre.storage.manifest.ManifestCodec.EncodedManifest;
 import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.manifest.StagingDirectory;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -85,9 +91,23 @@ public final class AppendBenchmark {
                         entry.size(),
                         List.of(),
                         Collections.nCopies(13, 131_072),
-                        entry.statistics()))
+                        drawStatistics(file.schema(), entry)))
                 .toList();
         return CopySets.withoutRacks(StorageCluster.listWorkerIds(300)).assignRoundRobin(file.withEntries(entries), 3);
+    }
+
+    /** The bounds of BIGINT and DECIMAL columns differ from file to file. */
+    private static Map<String, ChunkStatistics> drawStatistics(TableSchema schema, Manifest.Entry entry) {
+        Map<String, ChunkStatistics> statistics = new HashMap<>(entry.statistics());
+        for (Column column : Manifest.listStoredColumns(schema.columns())) {
+            if (column.type().equals(Type.BIGINT) || column.type().kind() == Type.Kind.DECIMAL) {
+                int minimum = ThreadLocalRandom.current().nextInt(1_000_000);
+                statistics.put(
+                        column.name(),
+                        new ChunkStatistics(Integer.toString(minimum), Integer.toString(7 * minimum), false, true));
+            }
+        }
+        return statistics;
     }
 
     private static long countBytes(EncodedManifest encoded) {

@@ -29,6 +29,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -115,6 +116,18 @@ class SourceTableTest {
 
         assertMatchesDuckDb(name + ".parquet");
         assertThat(SourceTable.open(directory).computeSchema().columns()).isNotEmpty();
+    }
+
+    /** The footer's codec follows the column's name, as a zigzag integer: 0x0e for LZ4_RAW, and 0x0a for LZ4. */
+    @Test
+    void theLz4CodecMayLackHadoopFraming() throws IOException {
+        Path file = directory.resolve("a.parquet");
+        DuckDb.writeParquet(file, "SELECT range AS amount FROM range(2)", "COMPRESSION lz4_raw");
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        assertThat(content).containsOnlyOnce("amount\u0015\u000e");
+        Files.writeString(file, content.replace("amount\u0015\u000e", "amount\u0015\n"), StandardCharsets.ISO_8859_1);
+
+        assertThat(readRows(convertTable())).containsExactly(List.of(0L), List.of(1L));
     }
 
     @Test

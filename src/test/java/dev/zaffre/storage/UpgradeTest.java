@@ -14,11 +14,15 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.manifest.FileIndex;
+import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +73,29 @@ class UpgradeTest {
             }
             cluster.startNodes(1);
 
+            assertItemsAreReadAndPruned(cluster);
+        }
+    }
+
+    @Test
+    void parquetFilesOfFormat3BecomeSegmentFilesInTheBackground(@TempDir Path root) throws IOException {
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            cluster.setSetting("storage.compaction_interval", "20ms");
+            cluster.copyDisk(FIXTURE, "worker-0");
+            StorageDirectory directory = new StorageDirectory(cluster.getNodeDirectory("worker-0"));
+            Set<Long> parquetIds = directory.listFileIds();
+
+            cluster.startNodes(1);
+
+            waitUntil(
+                    "the Parquet copies are deleted",
+                    () -> parquetIds.stream().allMatch(id -> directory.readIndex(id) == null));
+            assertThat(directory.listFileIds())
+                    .map(directory::readIndex)
+                    .filteredOn(Objects::nonNull)
+                    .singleElement()
+                    .extracting(FileIndex::segment)
+                    .isNotNull();
             assertItemsAreReadAndPruned(cluster);
         }
     }

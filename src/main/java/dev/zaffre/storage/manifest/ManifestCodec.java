@@ -1,6 +1,12 @@
 package dev.zaffre.storage.manifest;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.ImmutableIntArray;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +69,29 @@ public final class ManifestCodec {
 
     private static ManifestPart readPart(String blobId, BlobReader reader) throws IOException {
         ManifestPart part = MetadataCodec.decode(reader.readBlob(blobId), ManifestPart.class);
-        return new ManifestPart(part.entries(), part.statistics(), blobId);
+        Interner<String> strings = Interners.newStrongInterner();
+        Interner<ChunkStatistics> statistics = Interners.newStrongInterner();
+        return new ManifestPart(
+                part.entries().stream()
+                        .map(entry -> compactEntry(entry, strings, statistics))
+                        .toList(),
+                part.statistics(),
+                blobId);
+    }
+
+    /** Returns an equal entry that takes less heap, because a coordinator holds one for every file. */
+    private static Manifest.Entry compactEntry(
+            Manifest.Entry entry, Interner<String> strings, Interner<ChunkStatistics> statistics) {
+        return new Manifest.Entry(
+                entry.fileId(),
+                entry.name(),
+                entry.size(),
+                List.copyOf(Lists.transform(entry.workerIds(), strings::intern)),
+                ImmutableIntArray.copyOf(entry.splitRowCounts()).asList(),
+                Map.copyOf(Maps.transformValues(entry.statistics(), statistics::intern)),
+                new FileSample(entry.sample().rate(), List.copyOf(entry.sample().splits())),
+                List.copyOf(entry.requestIds()),
+                entry.isParquet());
     }
 
     private static String addBlob(Record value, Map<String, byte[]> blobs) throws IOException {
