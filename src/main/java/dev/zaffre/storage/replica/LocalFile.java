@@ -47,7 +47,7 @@ public final class LocalFile {
             return ByteSource.readFile(path, reader);
         } catch (IOException e) {
             if (IoErrors.isTransient(e)) {
-                throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, IoErrors.describeError(e), e);
+                throw new ZaffreException(ErrorCode.DISK_FULL, IoErrors.describeError(e), e);
             }
             failureListener.accept(this, e);
             throw e instanceof NoSuchFileException
