@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.flight;
 
+import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeSettings;
@@ -21,10 +22,10 @@ final class ResultSender implements AutoCloseable {
 
     /** Batches are outside the spool's limits, so one may take only this fraction of the node's memory. */
     private static final int BATCH_MEMORY_DIVISOR = 64;
-    /** The fraction of the node's memory within which streams have their full windows. */
-    private static final int WINDOW_MEMORY_DIVISOR = 128;
+    /** The fraction of {@code http.buffer_limit} within which streams have their full windows. */
+    private static final int WINDOW_MEMORY_DIVISOR = 16;
     /** The further fraction within which they have reduced windows. */
-    private static final int DEFICIT_MEMORY_DIVISOR = 32;
+    private static final int DEFICIT_MEMORY_DIVISOR = 4;
     /** Encoding at most doubles the size, and a gRPC message has a 32-bit length. */
     private static final long MAX_BATCH_BYTES = 512 << 20;
     /** Threads also wait for the disk, so even one core has several. */
@@ -41,8 +42,8 @@ final class ResultSender implements AutoCloseable {
         this.registry = registry;
         this.allocator = allocator;
         maxBatchBytes = Math.min(configuration.get(NodeSettings.MEMORY) / BATCH_MEMORY_DIVISOR, MAX_BATCH_BYTES);
-        freeWindowBytes = new AtomicLong(configuration.get(NodeSettings.MEMORY) / WINDOW_MEMORY_DIVISOR);
-        maxWindowDeficit = configuration.get(NodeSettings.MEMORY) / DEFICIT_MEMORY_DIVISOR;
+        freeWindowBytes = new AtomicLong(configuration.get(TransportSettings.HTTP_BUFFER_LIMIT) / WINDOW_MEMORY_DIVISOR);
+        maxWindowDeficit = configuration.get(TransportSettings.HTTP_BUFFER_LIMIT) / DEFICIT_MEMORY_DIVISOR;
         executor = new FairExecutor(
                 Math.max(MIN_THREAD_COUNT, configuration.get(NodeSettings.CPU_COUNT)),
                 Thread.ofPlatform().name("flight-stream-", 0).daemon().factory());

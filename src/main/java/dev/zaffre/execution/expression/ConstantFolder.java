@@ -12,12 +12,14 @@ import java.util.List;
 /** Evaluates expressions without column references, for the planner. */
 public final class ConstantFolder {
     private static final long MEMORY_LIMIT = 64L << 20;
+ /** A new pool for each evaluation would schedule a timer each time. */
+ private static final ThreadLocal<MemoryPool> POOLS = ThreadLocal.withInitial(() -> new MemoryPool("constant folding", MEMORY_LIMIT));
 
     private ConstantFolder() {}
 
     /** Returns the value of {@code expression}, or throws the {@link ZaffreException} that execution would throw. */
     public static Literal evaluate(Expression expression) {
-        MemoryPool pool = new MemoryPool("constant folding", MEMORY_LIMIT);
+        MemoryPool pool = POOLS.get();
         try (MemoryContext memory = pool.createContext()) {
             Vector result = Evaluator.create(expression, memory).evaluate(new Batch(1, List.of()));
             return Literal.of(expression.type(), JavaValues.get(result, 0));

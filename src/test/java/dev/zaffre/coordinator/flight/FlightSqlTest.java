@@ -83,6 +83,8 @@ class FlightSqlTest {
         Map<String, String> settings = Map.of(
                 "spool.memory_limit", "32MB",
                 "spool.disk_limit", "32MB",
+ // Streams exceed their budget, and so free and read again their decoded rows.
+ "http.buffer_limit", "2MB",
                 "query.max_open_count", String.valueOf(MAX_OPEN_COUNT));
         cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), settings);
         allocator = new RootAllocator();
