@@ -61,6 +61,10 @@ def fill_spool(client):
     return submit_queries(client, ["SELECT * FROM sales"] * 40, 4)
 
 
+def abandon_exports(client):
+    return submit_queries(client, ["SELECT * FROM sales WHERE sale_date > DATE '2026-10-01'"] * 2000, 8)
+
+
 def submit_regular_expression(client):
     return [client.submit_query(r"SELECT max(length(regexp_replace(description, '(\w+)\s+', '\1_', 'g'))) FROM product")]
 
@@ -90,6 +94,7 @@ LOADS = {
     "slow-plans": submit_slow_plans,
     "abandoned-sorts": abandon_sorts,
     "full-spool": fill_spool,
+    "abandoned-exports": abandon_exports,
     "regular-expression": submit_regular_expression,
     "unread-sockets": open_unread_sockets,
     "idle-sockets": open_idle_sockets,

@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.flight;
 
-import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeSettings;
@@ -9,6 +8,7 @@ import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.FairExecutor;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.transport.TransportSettings;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.flight.FlightConstants;
@@ -42,7 +42,8 @@ final class ResultSender implements AutoCloseable {
         this.registry = registry;
         this.allocator = allocator;
         maxBatchBytes = Math.min(configuration.get(NodeSettings.MEMORY) / BATCH_MEMORY_DIVISOR, MAX_BATCH_BYTES);
-        freeWindowBytes = new AtomicLong(configuration.get(TransportSettings.HTTP_BUFFER_LIMIT) / WINDOW_MEMORY_DIVISOR);
+        freeWindowBytes =
+                new AtomicLong(configuration.get(TransportSettings.HTTP_BUFFER_LIMIT) / WINDOW_MEMORY_DIVISOR);
         maxWindowDeficit = configuration.get(TransportSettings.HTTP_BUFFER_LIMIT) / DEFICIT_MEMORY_DIVISOR;
         executor = new FairExecutor(
                 Math.max(MIN_THREAD_COUNT, configuration.get(NodeSettings.CPU_COUNT)),

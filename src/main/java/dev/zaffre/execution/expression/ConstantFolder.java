@@ -12,8 +12,9 @@ import java.util.List;
 /** Evaluates expressions without column references, for the planner. */
 public final class ConstantFolder {
     private static final long MEMORY_LIMIT = 64L << 20;
- /** A new pool for each evaluation would schedule a timer each time. */
- private static final ThreadLocal<MemoryPool> POOLS = ThreadLocal.withInitial(() -> new MemoryPool("constant folding", MEMORY_LIMIT));
+    /** A new pool for each evaluation would schedule a timer each time. */
+    private static final ThreadLocal<MemoryPool> POOLS =
+            ThreadLocal.withInitial(() -> new MemoryPool("constant folding", MEMORY_LIMIT));
 
     private ConstantFolder() {}
 

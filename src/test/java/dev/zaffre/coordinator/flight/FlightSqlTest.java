@@ -81,11 +81,15 @@ class FlightSqlTest {
     static void startCluster(@TempDir Path dataDirectory, @TempDir Path stateDirectory) throws IOException {
         new DatasetGenerator(new DatasetSpec(5, SALE_COUNT, 1_000, 1_000), Shard.WHOLE).generate(dataDirectory, 2);
         Map<String, String> settings = Map.of(
-                "spool.memory_limit", "32MB",
-                "spool.disk_limit", "32MB",
- // Streams exceed their budget, and so free and read again their decoded rows.
- "http.buffer_limit", "2MB",
-                "query.max_open_count", String.valueOf(MAX_OPEN_COUNT));
+                "spool.memory_limit",
+                "32MB",
+                "spool.disk_limit",
+                "32MB",
+                // Streams exceed their budget, and so free and read again their decoded rows.
+                "http.buffer_limit",
+                "2MB",
+                "query.max_open_count",
+                String.valueOf(MAX_OPEN_COUNT));
         cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), settings);
         allocator = new RootAllocator();
     }
