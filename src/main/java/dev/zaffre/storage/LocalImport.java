@@ -196,7 +196,7 @@ public final class LocalImport {
     }
 
     private Manifest convertTable(SourceTable table) {
-        try (StagingDirectory staging = nodes.getFirst().createStagingDirectory()) {
+        try (StagingDirectory staging = nodes.getLast().createStagingDirectory()) {
             return copyTable(table.convert(staging));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -213,6 +213,7 @@ public final class LocalImport {
                     requireNonNull(workers.get(workerId)).writeCopy(file.index(), file::writeContent);
                 }
             }
+            Files.delete(file.path());
         });
         return manifest;
     }

@@ -18,6 +18,7 @@ import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -71,11 +72,13 @@ final class ShardImport implements FileImport {
                 SourceTable.open(request.tableName(), nodeDirectory.resolve(request.directory()), request.options());
         try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
             SourceTable converted = source.convert(staging);
+            // The coordinator requests the sample when it knows the size of the table.
+            Shard shard = new Shard(converted.createManifest(Integer.MAX_VALUE), source.getFileIds());
             for (SourceFile file : converted.getFiles()) {
                 files.writeCopy(file.index(), file::writeContent);
+                Files.delete(file.path());
             }
-            // The coordinator requests the sample when it knows the size of the table.
-            return new Shard(converted.createManifest(Integer.MAX_VALUE), source.getFileIds());
+            return shard;
         }
     }
 
