@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
 public final class Expressions {
     private Expressions() {}
 
+    /** Such a condition raises no error, and is not true for NULL. */
+    public static boolean comparesColumnWithLiteral(Expression conjunct) {
+        return conjunct instanceof Call call
+                && call.function().isComparison()
+                && call.arguments().getFirst() instanceof ColumnReference
+                && call.arguments().getLast() instanceof Literal;
+    }
+
     /** Returns the operands of a tree of ANDs; none for an absent predicate. */
     public static List<Expression> splitConjuncts(@Nullable Expression predicate) {
         if (predicate instanceof Call call && call.function() == ScalarFunction.AND) {

@@ -10,7 +10,6 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
@@ -68,7 +67,8 @@ final class JoinedScan {
     static List<Expression> findImageConjuncts(BroadcastJoin join, ImageDescriptor image) {
         return Expressions.splitConjuncts(join.buildFilter()).stream()
                 .dropWhile(conjunct -> !readsFlatStrings(conjunct, join, image))
-                .filter(conjunct -> readsFlatStrings(conjunct, join, image) || !comparesColumnWithLiteral(conjunct))
+                .filter(conjunct ->
+                        readsFlatStrings(conjunct, join, image) || !Expressions.comparesColumnWithLiteral(conjunct))
                 .toList();
     }
 
@@ -76,14 +76,6 @@ final class JoinedScan {
         return Expressions.findColumns(conjunct).stream()
                 .anyMatch(column ->
                         join.imageTypes().get(column).getLayout() == Layout.STRING && image.isWideColumn(column));
-    }
-
-    /** Such a condition raises no error, and is not true for NULL. */
-    private static boolean comparesColumnWithLiteral(Expression conjunct) {
-        return conjunct instanceof Call call
-                && call.function().isComparison()
-                && call.arguments().getFirst() instanceof ColumnReference
-                && call.arguments().getLast() instanceof Literal;
     }
 
     /** Makes the scan emit what {@code join} would emit for the scan's rows. */
@@ -133,7 +125,7 @@ final class JoinedScan {
             IntUnaryOperator toValueColumn) {
         List<Expression> columnConjuncts = new ArrayList<>(Expressions.splitConjuncts(join.buildFilter()));
         columnConjuncts.removeAll(imageConjuncts);
-        if (columnConjuncts.isEmpty() || !comparesColumnWithLiteral(columnConjuncts.getFirst())) {
+        if (columnConjuncts.isEmpty() || !Expressions.comparesColumnWithLiteral(columnConjuncts.getFirst())) {
             int matchColumn = addColumn(Type.BOOLEAN, rowColumn, index::createMatchMapper);
             conjuncts.add(new Call(
                     join.joinType() == JoinType.ANTI ? ScalarFunction.IS_NULL : ScalarFunction.IS_NOT_NULL,

@@ -153,6 +153,13 @@ public final class AdmissionQueue {
             release.complete(null);
         }
 
+        /** Returns how many permits of this one's queue are granted now. */
+        public int countGrantedPermits() {
+            synchronized (AdmissionQueue.this) {
+                return grantedCount;
+            }
+        }
+
         /** Returns how many permits, this one included, its application held or awaited at the request. */
         long getConcurrentCount() {
             return concurrentCount;

@@ -208,7 +208,7 @@ final class PlanExecution {
             scope.await(permit.whenGranted());
             attemptStartNanos = System.nanoTime();
             // The builder of an image may have joined after the last view was made.
-            placement = placeAttempt(request, services.views().getView(needsCurrentView || buildsImage));
+            placement = placeAttempt(request, services.views().getView(needsCurrentView || buildsImage), permit);
             retries.recordAttempt(placement.workers());
             images.recordAttempt(placement);
             AttemptSpec spec = createSpec(request.plan(), placement, attemptMonitor.isTimed());
@@ -249,7 +249,7 @@ final class PlanExecution {
                 failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT;
     }
 
-    private AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view) {
+    private AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view, Permit permit) {
         Set<String> avoidedIds = new HashSet<>(retries.getFaultyWorkerIds());
         // A penalty must not leave work on a faulty or unresponsive worker, so only a first attempt observes it.
         if (isInteractive() && scope.getRetryCount() == 0) {
@@ -258,7 +258,8 @@ final class PlanExecution {
                     .selectAvoidedWorkers(view.getMembers().size(), System.nanoTime()));
         }
         plan.fragments().forEach(fragment -> avoidedIds.remove(fragment.requiredWorkerId()));
-        return services.planner().placeAttempt(request, view, avoidedIds, isInteractive());
+        int concurrentCount = isInteractive() && !buildsImage ? permit.countGrantedPermits() : 1;
+        return services.planner().placeAttempt(request, view, avoidedIds, isInteractive(), concurrentCount);
     }
 
     private AttemptSpec createSpec(QueryPlan attemptPlan, AttemptPlacement placement, boolean isTimed) {
@@ -300,7 +301,8 @@ final class PlanExecution {
             ClusterView view = services.views().getView(false);
             return services
                     .planner()
-                    .placeAttempt(request, view, retries.getFaultyWorkerIds(), isInteractive())
+                    .placeAttempt(
+                            request, view, retries.getFaultyWorkerIds(), isInteractive(), /* concurrentCount= */ 1)
                     .workers()
                     .stream()
                     .allMatch(WorkerSession::isHealthy);

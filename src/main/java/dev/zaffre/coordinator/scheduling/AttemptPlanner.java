@@ -9,6 +9,8 @@ import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.exchange.SplitSet;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
@@ -30,6 +32,11 @@ public final class AttemptPlanner {
     /** The coordinator lists the splits of any table if only this share of the workers is expected to have one. */
     private static final double SELECTIVE_SHARE = 0.25;
 
+    /** A row that a comparison on packed values rejects costs this share of one that is decoded and processed. */
+    private static final double REJECTED_ROW_COST = 0.05;
+
+    private static final int MAX_TASK_SIZE_FACTOR = 8;
+
     private final CoordinatorStorage storage;
     private final Limits limits;
     private final int maxListedSplitCount;
@@ -46,10 +53,14 @@ public final class AttemptPlanner {
                 configuration.get(SchedulingSettings.ROWS_PER_TASK));
     }
 
-    /** In a tree, the {@code small} attempts of a burst share their relays, so that their messages can share packets. */
+    /**
+     * In a tree, the {@code small} attempts of a burst share their relays, so that their messages can share packets. With {@code
+     * concurrentCount} attempts to occupy the threads, each gets fewer and larger scan tasks, because a task has a fixed cost.
+     */
     public AttemptPlacement placeAttempt(
-            LayoutRequest request, ClusterView view, Set<String> avoidedWorkerIds, boolean small) {
-        LayoutSpec spec = createSpec(request, view, avoidedWorkerIds);
+            LayoutRequest request, ClusterView view, Set<String> avoidedWorkerIds, boolean small, int concurrentCount) {
+        LayoutSpec spec =
+                createSpec(request, view, avoidedWorkerIds, Math.clamp(concurrentCount, 1, MAX_TASK_SIZE_FACTOR));
         boolean batched = small && view.getMembers().size() > limits.fanIn();
         LayoutSpec dispatchSpec = batched ? spec.withSeed(burstSeeds.getSeed()) : spec;
         // The rows of several shuffles would overload one column.
@@ -59,7 +70,8 @@ public final class AttemptPlanner {
         return new AttemptPlacement(view, layout, dispatchSpec, batched);
     }
 
-    private LayoutSpec createSpec(LayoutRequest request, ClusterView view, Set<String> avoidedWorkerIds) {
+    private LayoutSpec createSpec(
+            LayoutRequest request, ClusterView view, Set<String> avoidedWorkerIds, int taskSizeFactor) {
         WorkerStates workers = view.captureStates(request.plan().requiresWorkers(), avoidedWorkerIds);
         Map<Integer, ScanSpec> scans = new HashMap<>();
         Map<Integer, Integer> requiredWorkers = new HashMap<>();
@@ -67,7 +79,10 @@ public final class AttemptPlanner {
             String workerId = fragment.requiredWorkerId();
             if (fragment.getSource() instanceof PlanNode.Scan scan) {
                 List<Split> splits = request.splitsByFragment().get(fragment.id());
-                scans.put(fragment.id(), placeScan(scan, splits, request.tables(), view, workers));
+                long rowsPerTask = (long) ((double) limits.rowsPerTask()
+                        * taskSizeFactor
+                        / estimateRowCost(fragment, scan, request.tables()));
+                scans.put(fragment.id(), placeScan(scan, splits, rowsPerTask, request.tables(), view, workers));
             } else if (workerId != null) {
                 int index = view.findIndex(workerId);
                 if (index == WorkerStates.NO_WORKER || !workers.isHealthy(index)) {
@@ -80,9 +95,20 @@ public final class AttemptPlanner {
         return new LayoutSpec(request.plan().fragments(), scans, requiredWorkers, workers, limits, seed);
     }
 
+    /** Returns the average cost of a scanned row, where that of a row which passes the filter is 1. */
+    private static double estimateRowCost(Fragment fragment, PlanNode.Scan scan, TableSnapshot tables) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(scan.filter());
+        if (conjuncts.isEmpty() || !conjuncts.stream().allMatch(Expressions::comparesColumnWithLiteral)) {
+            return 1;
+        }
+        double selectivity = (double) fragment.estimatedInputRowCount() / Math.max(1, tables.countCandidateRows(scan));
+        return Math.min(1, REJECTED_ROW_COST + selectivity);
+    }
+
     private ScanSpec placeScan(
             PlanNode.Scan scan,
             @Nullable List<Split> splits,
+            long rowsPerTask,
             TableSnapshot tables,
             ClusterView view,
             WorkerStates workers) {
@@ -96,21 +122,28 @@ public final class AttemptPlanner {
 
             double splitCount = (double) rowCount / table.getManifest().schema().rowCount() * allSplits.size();
             if (splitCount > SELECTIVE_SHARE * view.getMembers().size()) {
-                return placeAllSplits(allSplits.size(), rowCount, scanners, workers);
+                return placeAllSplits(allSplits.size(), rowCount, rowsPerTask, scanners, workers);
             }
         }
-        return placeSplits(splits == null ? tables.listSplits(scan) : splits, tables, placement, workers);
+        return placeSplits(splits == null ? tables.listSplits(scan) : splits, rowsPerTask, tables, placement, workers);
     }
 
-    private ScanSpec placeAllSplits(int splitCount, long rowCount, BitSet scanners, WorkerStates workers) {
+    private ScanSpec placeAllSplits(
+            int splitCount, long rowCount, long rowsPerTask, BitSet scanners, WorkerStates workers) {
         byte[] taskCounts = new byte[workers.shares().length];
         long rowsPerWorker = rowCount / scanners.cardinality();
-        scanners.stream().forEach(index -> taskCounts[index] = countTasks(rowsPerWorker, workers.taskLimits()[index]));
+        scanners.stream()
+                .forEach(index ->
+                        taskCounts[index] = countTasks(rowsPerWorker, rowsPerTask, workers.taskLimits()[index]));
         return new ScanSpec(taskCounts, null, SplitSet.ofRange(0, splitCount));
     }
 
     private ScanSpec placeSplits(
-            List<Split> splits, TableSnapshot tables, TablePlacement placement, WorkerStates workers) {
+            List<Split> splits,
+            long rowsPerTask,
+            TableSnapshot tables,
+            TablePlacement placement,
+            WorkerStates workers) {
         byte[] taskCounts = new byte[workers.shares().length];
         int[] splitCounts = new int[taskCounts.length];
         long[] rowCounts = new long[taskCounts.length];
@@ -124,13 +157,13 @@ public final class AttemptPlanner {
             }
             ids.set(split.id());
             rowCounts[index] += split.rowCount();
-            taskCounts[index] =
-                    countTasks(rowCounts[index], Math.min(++splitCounts[index], workers.taskLimits()[index]));
+            taskCounts[index] = countTasks(
+                    rowCounts[index], rowsPerTask, Math.min(++splitCounts[index], workers.taskLimits()[index]));
         }
         return new ScanSpec(taskCounts, ids.toByteArray(), SplitSet.of(ids.stream()));
     }
 
-    private byte countTasks(long rowCount, int maxTaskCount) {
-        return (byte) Math.clamp(Math.ceilDiv(rowCount, limits.rowsPerTask()), 1, maxTaskCount);
+    private static byte countTasks(long rowCount, long rowsPerTask, int maxTaskCount) {
+        return (byte) Math.clamp(Math.ceilDiv(rowCount, rowsPerTask), 1, maxTaskCount);
     }
 }
