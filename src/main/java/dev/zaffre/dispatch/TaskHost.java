@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -98,18 +99,21 @@ public final class TaskHost implements AutoCloseable {
         LocalAttempt attempt =
                 new LocalAttempt(fragment, exchanges.openAttempt(attemptId), groups, bindings, scheduler, isTimed);
         attempts.add(attempt);
-        var _ = attempt.getEnd().whenComplete((_, _) -> attempts.remove(attempt));
+        var _ = attempt.getEnd().whenComplete((_, _) -> {
+            attempts.remove(attempt);
+            exchanges.removeIfDrained(attemptId);
+        });
         return attempt;
     }
 
-    /** Returns the retained outputs of an attempt, which may not have started yet. */
-    public RetainedOutputs getRetainedOutputs(String attemptId) {
-        return exchanges.getRetainedOutputs(attemptId);
+    /** See {@link ExchangeService#acquireRetainedOutputs}. */
+    public RetainedOutputs acquireRetainedOutputs(String attemptId, CompletableFuture<?> end) {
+        return exchanges.acquireRetainedOutputs(attemptId, end);
     }
 
-    /** Starts to retain the outputs of an attempt. The caller discards them. */
-    public RetainedOutputs retainOutputs(String attemptId) {
-        RetainedOutputs outputs = getRetainedOutputs(attemptId);
+    /** Starts to retain the outputs of an attempt, which backups can find until {@code end}. The caller discards them. */
+    public RetainedOutputs retainOutputs(String attemptId, CompletableFuture<?> end) {
+        RetainedOutputs outputs = acquireRetainedOutputs(attemptId, end);
         outputs.open(pool);
         return outputs;
     }

@@ -5,7 +5,9 @@ import dev.zaffre.exchange.StreamMessages.StreamId;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.transport.Connection;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptExchanges {
     private final String attemptId;
     private final int maxTaskWindow;
-    private final RetainedOutputs retainedOutputs = new RetainedOutputs();
+
+    @GuardedBy("this")
+    private final List<InboundStreams> inputs = new ArrayList<>();
 
     @GuardedBy("this")
     private final Map<Integer, Inbox> inboxesByTaskId = new HashMap<>();
@@ -28,6 +32,9 @@ public final class AttemptExchanges {
     private boolean closed;
 
     @GuardedBy("this")
+    private boolean isDrained;
+
+    @GuardedBy("this")
     private long unusedSinceNanos = System.nanoTime();
 
     AttemptExchanges(String attemptId, int maxTaskWindow) {
@@ -35,8 +42,9 @@ public final class AttemptExchanges {
         this.maxTaskWindow = maxTaskWindow;
     }
 
-    public InboundStreams openInput(int taskId, int inputCount, MemoryContext memory) {
-        return new InboundStreams(getInbox(taskId), inputCount, maxTaskWindow, memory);
+    public synchronized InboundStreams openInput(int taskId, int inputCount, MemoryContext memory) {
+        inputs.add(new InboundStreams(getInbox(taskId), inputCount, maxTaskWindow, memory));
+        return inputs.getLast();
     }
 
     /** Opens the stream to input {@code inputIndex} of task {@code taskId}. */
@@ -50,6 +58,8 @@ public final class AttemptExchanges {
 
     /** Drops what has arrived and what still arrives. */
     public synchronized void close() {
+        isDrained = !closed && inputs.stream().allMatch(InboundStreams::hasEnded);
+        inputs.clear();
         closed = true;
         inUse = false;
         unusedSinceNanos = System.nanoTime();
@@ -58,8 +68,9 @@ public final class AttemptExchanges {
         outboundStreams.clear();
     }
 
-    RetainedOutputs getRetainedOutputs() {
-        return retainedOutputs;
+    /** Returns whether it was closed after the end marker of every input, so that no frame can arrive any more. */
+    synchronized boolean isDrained() {
+        return isDrained;
     }
 
     synchronized void markInUse() {

@@ -6,6 +6,7 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -25,7 +26,14 @@ public final class ExchangeService {
     /** On one core, receiving a long query's bytes preempts the tasks of short queries, so fewer may be in flight. */
     private static final int ONE_THREAD_TASK_WINDOW = 1 << 20;
 
+    private record SharedOutputs(RetainedOutputs outputs, int userCount) {
+        SharedOutputs addUsers(int addedCount) {
+            return new SharedOutputs(outputs, userCount + addedCount);
+        }
+    }
+
     private final int taskWindow;
+    private final Map<String, SharedOutputs> outputsByAttemptId = new ConcurrentHashMap<>();
     private final Map<String, AttemptExchanges> attempts = new ConcurrentHashMap<>();
 
     public ExchangeService(Transport transport, int threadCount) {
@@ -47,9 +55,18 @@ public final class ExchangeService {
         return attempt;
     }
 
-    /** Returns the retained outputs of an attempt, which may not have started yet. Whoever opens them discards them. */
-    public RetainedOutputs getRetainedOutputs(String attemptId) {
-        return getAttempt(attemptId).getRetainedOutputs();
+    /** Forgets an attempt whose tasks have ended, unless it has to drop late frames. Kept ones lengthen every young collection. */
+    public void removeIfDrained(String attemptId) {
+        attempts.computeIfPresent(attemptId, (_, attempt) -> attempt.isDrained() ? null : attempt);
+    }
+
+    /** Returns the retained outputs of an attempt, which may not have started yet. The caller uses them until {@code end}. */
+    public RetainedOutputs acquireRetainedOutputs(String attemptId, CompletableFuture<?> end) {
+        SharedOutputs shared = outputsByAttemptId.compute(
+                attemptId, (_, used) -> used == null ? new SharedOutputs(new RetainedOutputs(), 1) : used.addUsers(1));
+        var _ = end.thenRun(() -> outputsByAttemptId.computeIfPresent(
+                attemptId, (_, used) -> used.userCount() == 1 ? null : used.addUsers(-1)));
+        return shared.outputs();
     }
 
     private AttemptExchanges getAttempt(String attemptId) {
@@ -57,7 +74,8 @@ public final class ExchangeService {
     }
 
     private void addCredit(Credit credit) {
-        OutboundStream stream = getAttempt(credit.stream().attemptId()).findOutboundStream(credit.stream());
+        AttemptExchanges attempt = attempts.get(credit.stream().attemptId());
+        OutboundStream stream = attempt == null ? null : attempt.findOutboundStream(credit.stream());
         if (stream != null) {
             stream.addCredit(credit);
         }

@@ -11,6 +11,7 @@ import dev.zaffre.storage.Split;
 import dev.zaffre.storage.SplitIndex;
 import dev.zaffre.storage.WorkerStorage;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -22,6 +23,7 @@ final class HeldGroup {
     private final List<FileCopies> files;
     private final SplitIndex index;
     private final int ownIndex;
+    private final BitSet holders = new BitSet();
     private final LoadingCache<SplitAssignment, int[]> idsByAssignment = CacheBuilder.newBuilder()
             .maximumSize(MAX_CACHED_ASSIGNMENT_COUNT)
             .build(CacheLoader.from(this::findOwnIds));
@@ -30,8 +32,14 @@ final class HeldGroup {
     HeldGroup(List<FileCopies> files, int ownIndex, WorkerStorage storage) {
         this.files = files;
         this.ownIndex = ownIndex;
+        files.forEach(file -> file.holders().forEach(holders::set));
         index = storage.indexSplits(
                 files.stream().flatMap(file -> file.listSplits(0).stream()).toList());
+    }
+
+    /** Returns the workers that hold any of the files. */
+    BitSet getHolders() {
+        return holders;
     }
 
     /** Returns the ascending ids of the splits that this worker reads. */

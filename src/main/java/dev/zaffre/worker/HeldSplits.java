@@ -26,6 +26,7 @@ final class HeldSplits {
 
     private final Map<Long, HeldGroup> groupsById = new HashMap<>();
     private final List<GroupRange> ranges = new ArrayList<>();
+    private final BitSet holders = new BitSet();
     private final LoadingCache<SplitAssignment, SplitSet> setsByAssignment = CacheBuilder.newBuilder()
             .maximumSize(HeldGroup.MAX_CACHED_ASSIGNMENT_COUNT)
             .build(CacheLoader.from(assignment -> SplitSet.of(listOwnIds(assignment))));
@@ -37,6 +38,7 @@ final class HeldSplits {
                     ? requireNonNull(knownGroups.get(group.id()))
                     : new HeldGroup(group.files(), ownIndex, storage);
             groupsById.put(group.id(), held);
+            holders.or(held.getHolders());
             ranges.add(new GroupRange(held, group.firstSplitId()));
         }
     }
@@ -45,7 +47,9 @@ final class HeldSplits {
         return groupsById;
     }
 
-    AssignedSplits selectSplits(PlanNode.Scan scan, ScanSpec spec, SplitAssignment assignment) {
+    AssignedSplits selectSplits(PlanNode.Scan scan, ScanSpec spec, SplitAssignment clusterAssignment) {
+        // In a large cluster, the share of some worker changes several times a second.
+        SplitAssignment assignment = clusterAssignment.restrictTo(holders);
         BitSet listedIds = spec.splitIds() == null ? null : BitSet.valueOf(spec.splitIds());
         List<Split> scanned = ranges.stream()
                 .flatMap(range -> range.group()

@@ -152,8 +152,8 @@ final class WorkerAttempt {
 
     private CompletableFuture<LocalAttempt> startTasks(AttemptSpec spec, WorkerView view, Executor executor) {
         BackupSpec backup = spec.backup();
-        RetainedOutputs primaryOutputs =
-                services.host().getRetainedOutputs(backup == null ? start.attemptId() : backup.primaryAttemptId());
+        RetainedOutputs primaryOutputs = services.host()
+                .acquireRetainedOutputs(backup == null ? start.attemptId() : backup.primaryAttemptId(), releaseStart);
         return AttemptInputs.fetchInputs(spec, view, services.data().storage(), primaryOutputs.isOpen())
                 .thenApplyAsync(
                         inputs -> {
@@ -172,7 +172,7 @@ final class WorkerAttempt {
     }
 
     private OutputRetention retainOutputs(List<TaskGroup> groups, RetainedOutputs primaryOutputs) {
-        RetainedOutputs outputs = services.host().retainOutputs(start.attemptId());
+        RetainedOutputs outputs = services.host().retainOutputs(start.attemptId(), releaseStart);
         var _ = retentionEnd.thenRun(outputs::discard);
         return new OutputRetention(groups, outputs, primaryOutputs);
     }

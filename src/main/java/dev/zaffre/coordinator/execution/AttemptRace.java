@@ -195,6 +195,8 @@ final class AttemptRace {
     private void handleCommit(int attemptIndex) {
         if (hedging != null && attemptIndex == PRIMARY) {
             hedging.recordTail(state == State.AWAITING_QUORUM ? 0 : clock.getAsLong() - quorumNanos);
+        } else if (hedging != null) {
+            hedging.recordBackupCommit();
         }
         state = State.COMMITTED;
         committedIndex = attemptIndex;
@@ -235,19 +237,16 @@ final class AttemptRace {
         }
     }
 
-    /** A rejection is charged to the budget, because under overload its backup would be rejected too. */
+    /** It is charged to the budget, because under overload the backups would fail too. */
     private boolean tryRecover(ZaffreException failure) {
-        boolean isRejection = failure.getCode() == ErrorCode.BUSY;
-        if (hedging == null || (isRejection && !hedging.hasBudget()) || !retries.allowsBackup(failure)) {
-            return false;
-        }
-        if (!tryStartBackup(replacedByAttempt.getLast()) && !tryStartBackup(Set.of())) {
+        if (hedging == null
+                || !hedging.hasBudget()
+                || !retries.allowsBackup(failure)
+                || !(tryStartBackup(replacedByAttempt.getLast()) || tryStartBackup(Set.of()))) {
             return false;
         }
         retries.recordBackup(failure);
-        if (isRejection) {
-            hedging.chargeHedge();
-        }
+        hedging.chargeHedge();
         return true;
     }
 

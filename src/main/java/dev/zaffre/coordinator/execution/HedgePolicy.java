@@ -26,6 +26,9 @@ final class HedgePolicy {
     /** The delay grows by up to this factor as the tokens run out, so that the last ones go to the latest attempts. */
     private static final double MAX_DELAY_FACTOR = 8;
 
+    /** The part of its token that a backup returns if it commits, because it then ends the work of the primary attempt. */
+    private static final double COMMIT_REFUND = 0.5;
+
     private final double tokensPerAttempt;
     private final LoadingCache<Integer, Shape> shapesByKey =
             CacheBuilder.newBuilder().maximumSize(MAX_SHAPE_COUNT).build(CacheLoader.from(_ -> new Shape()));
@@ -33,7 +36,7 @@ final class HedgePolicy {
     @GuardedBy("this")
     private double tokenCount = MAX_TOKEN_COUNT;
 
-    /** {@code budgetPercent} is the long-term number of hedges for each 100 attempts. */
+    /** {@code budgetPercent} is the long-term number of hedges that do not commit, for each 100 attempts. */
     HedgePolicy(int budgetPercent) {
         tokensPerAttempt = budgetPercent / 100.0;
     }
@@ -77,6 +80,10 @@ final class HedgePolicy {
 
         void chargeHedge() {
             addTokens(-1);
+        }
+
+        void recordBackupCommit() {
+            addTokens(COMMIT_REFUND);
         }
 
         private synchronized long computeMedianTail() {

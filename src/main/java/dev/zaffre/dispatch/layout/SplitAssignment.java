@@ -3,6 +3,7 @@ package dev.zaffre.dispatch.layout;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.storage.Split;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +38,16 @@ public record SplitAssignment(WorkerStates workers, int primaryIndex, Set<Intege
         List<Integer> healthyReplicas =
                 replicas.stream().filter(workers::isHealthy).toList();
         return healthyReplicas.isEmpty() ? replicas : healthyReplicas;
+    }
+
+    /** Returns an assignment that has the same readers among {@code holders}, and is equal whatever the others' states are. */
+    public SplitAssignment restrictTo(BitSet holders) {
+        byte[] shares = new byte[workers.shares().length];
+        for (int index = holders.nextSetBit(0); index >= 0; index = holders.nextSetBit(index + 1)) {
+            shares[index] = workers.shares()[index];
+        }
+        return new SplitAssignment(
+                new WorkerStates(shares, workers.taskLimits(), workers.slowWorkers()), primaryIndex, replacedWorkers);
     }
 
     /** Of {@code workers}, only the shares affect the readers. */

@@ -86,7 +86,7 @@ class AttemptRaceTest {
         }
 
         assertThat(backupCounts[0]).isLessThan(5);
-        assertThat(backupCounts[0] + backupCounts[1]).isBetween(140, 100 + 1_000 * 5 / 100);
+        assertThat(backupCounts[0] + backupCounts[1]).isBetween(280, 2 * (100 + 1_000 * 5 / 100));
     }
 
     private static ErrorCode chooseFault(Random random) {
