@@ -4,6 +4,7 @@ import static dev.zaffre.sql.logical.Scalars.test;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -40,6 +41,9 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
     private static final double MAX_RETAINED_FRACTION = 0.25;
     /** A column with fewer distinct strings has a dictionary, or is filtered faster than another image is built. */
     private static final double MIN_FLAT_STRING_COUNT = 500_000;
+
+    /** A worker tests a string of its shared image in the time of this many probes. */
+    private static final double MAX_PROBES_PER_STRING = 2;
 
     /** A column of the rows of a stored table that pass the filters of {@code scan}. */
     private record ScanColumn(Scan scan, ColumnReference column) {}
@@ -88,16 +92,21 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
     /**
      * Semi-joins {@code probe} with the keys of the rows of {@code dimension} that pass its filters, if these read long strings.
      * The cluster then reads each string once and in order, whereas each worker would read those of its own shared image.
+     * That does not pay if cheaper filters leave few strings to test, or if the additional probes cost more than the strings.
      */
     private @Nullable Relation reduceByStringFilter(Relation probe, Scan dimension, Equality key) {
         Scan source = removeFallibleFilters(dimension);
         double rowCount = (double) source.table().rowCount();
-        boolean readsFlatStrings = columns.list(Relations.findIds(source.filters())).stream()
-                .anyMatch(column -> column.type().getLayout() == Layout.STRING
-                        && estimator.estimateDistinctCount(column) >= MIN_FLAT_STRING_COUNT);
-        if (!readsFlatStrings
+        List<Expression> cheapFilters = source.filters().stream()
+                .filter(filter -> !readsFlatStrings(filter))
+                .toList();
+        double probeRowCount = estimator.estimateRowCount(probe);
+        double testedFraction =
+                estimator.estimateRowCount(new Scan(source.table(), source.columns(), cheapFilters)) / rowCount;
+        if (cheapFilters.size() == source.filters().size()
                 || estimator.estimateRowCount(source) > MAX_RETAINED_FRACTION * rowCount
-                || estimator.estimateRowCount(probe) < MAX_RETAINED_FRACTION * rowCount) {
+                || probeRowCount * testedFraction < MAX_RETAINED_FRACTION * rowCount
+                || probeRowCount / estimator.getWorkerCount() > MAX_PROBES_PER_STRING * rowCount) {
             return null;
         }
         ColumnReference sourceKey = columns.create(key.right());
@@ -106,6 +115,12 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
                 probe,
                 new Extend(source, Map.of(sourceKey, key.right())),
                 List.of(test(ScalarFunction.EQUAL, key.left(), sourceKey)));
+    }
+
+    private boolean readsFlatStrings(Expression filter) {
+        return columns.list(Relations.findIds(List.of(filter))).stream()
+                .anyMatch(column -> column.type().getLayout() == Layout.STRING
+                        && estimator.estimateDistinctCount(column) >= MIN_FLAT_STRING_COUNT);
     }
 
     /** Applies the most selective reduction to {@code input}, which has the right column of each key. */
