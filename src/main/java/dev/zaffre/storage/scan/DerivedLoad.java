@@ -204,7 +204,7 @@ final class DerivedLoad extends ColumnLoad {
     /** Whatever cannot be read is absent. */
     private <T> CompletableFuture<Optional<T>> readStore(Path path, ByteSource.Reader<Optional<T>> reader) {
         try {
-            return CompletableFuture.completedFuture(PageCache.readFile(path, reader));
+            return CompletableFuture.completedFuture(load.getPageCache().readFile(path, reader));
         } catch (PageCache.MissException _) {
             return load.runIo(() -> {
                 try {

@@ -4,7 +4,9 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.CLibrary;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.segment.ByteSource;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -12,14 +14,17 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * Reads the bytes of a file that the kernel has in memory, and never waits for a disk. An execution thread thereby saves the
- * hand-off to an I/O thread, and finds the bytes in its own CPU cache.
+ * hand-off to an I/O thread, and finds the bytes in its own CPU cache. An instance belongs to one task, and keeps the files that it used last open.
  */
 final class PageCache {
     private static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int RWF_NOWAIT = 8;
+    private static final int MAX_OPEN_FILE_COUNT = 8;
     private static final MethodHandle OPEN =
             CLibrary.linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle CLOSE = CLibrary.linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
@@ -36,27 +41,44 @@ final class PageCache {
         }
     }
 
-    private PageCache() {}
+    private final Buffer ioVector;
+    private final SequencedMap<Path, Integer> descriptors = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-    static <T> T readFile(Path path, ByteSource.Reader<T> reader) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment ioVector = arena.allocate(JAVA_LONG, 2);
-            int descriptor = openFile(arena.allocateFrom(path.toString()));
+    PageCache(MemoryContext memory) {
+        ioVector = memory.allocate(2L * Long.BYTES);
+    }
+
+    <T> T readFile(Path path, ByteSource.Reader<T> reader) throws IOException {
+        int descriptor = getDescriptor(path);
+        return reader.readFrom((offset, target) -> {
+            ioVector.setLong(0, target.address());
+            ioVector.setLong(1, target.size());
+            if (readBytes(descriptor, ioVector.asSegment(), offset) != target.size()) {
+                throw new MissException();
+            }
+        });
+    }
+
+    void closeFiles() {
+        descriptors.values().forEach(PageCache::closeFile);
+        descriptors.clear();
+    }
+
+    private int getDescriptor(Path path) throws IOException {
+        Integer descriptor = descriptors.get(path);
+        if (descriptor == null) {
+            try (Arena arena = Arena.ofConfined()) {
+                descriptor = openFile(arena.allocateFrom(path.toString()));
+            }
             if (descriptor < 0) {
                 throw new IOException("cannot open " + path);
             }
-            try {
-                return reader.readFrom((offset, target) -> {
-                    ioVector.setAtIndex(JAVA_LONG, 0, target.address());
-                    ioVector.setAtIndex(JAVA_LONG, 1, target.size());
-                    if (readBytes(descriptor, ioVector, offset) != target.size()) {
-                        throw new MissException();
-                    }
-                });
-            } finally {
-                closeFile(descriptor);
+            if (descriptors.size() == MAX_OPEN_FILE_COUNT) {
+                closeFile(descriptors.sequencedValues().removeFirst());
             }
+            descriptors.put(path, descriptor);
         }
+        return descriptor;
     }
 
     private static int openFile(MemorySegment path) {

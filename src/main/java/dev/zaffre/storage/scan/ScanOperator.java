@@ -23,6 +23,7 @@ final class ScanOperator implements SourceOperator {
     private final OperatorContext context;
     private final List<ScanColumn> columns;
     private final SplitReader reader;
+    private final PageCache pageCache;
     private final Deque<SplitLoad> loads = new ArrayDeque<>();
     private final Deque<RowMask> spareMasks = new ArrayDeque<>();
 
@@ -35,6 +36,7 @@ final class ScanOperator implements SourceOperator {
         this.context = context;
         this.columns = columns;
         this.reader = reader;
+        pageCache = new PageCache(context.getMemory());
     }
 
     @Override
@@ -75,12 +77,14 @@ final class ScanOperator implements SourceOperator {
     public void releaseBuffers() {
         loads.stream().filter(load -> load.getBlocker() == null).forEach(SplitLoad::releaseColumns);
         columns.forEach(column -> column.scratch().release());
+        pageCache.closeFiles();
         isEmitting = false;
     }
 
     @Override
     public void close() {
         loads.forEach(SplitLoad::releaseColumns);
+        pageCache.closeFiles();
     }
 
     /** Takes one step for a later split, or returns the future to wait for if there is none to take. */
@@ -109,7 +113,7 @@ final class ScanOperator implements SourceOperator {
         if (split != null) {
             factory.getResources().metrics.scannedRows().add(split.getRowCount());
             RowMask mask = spareMasks.isEmpty() ? new RowMask() : spareMasks.pop();
-            loads.addLast(new SplitLoad(split, mask, columns, factory, context));
+            loads.addLast(new SplitLoad(split, mask, columns, factory, pageCache, context));
         }
         return split != null;
     }

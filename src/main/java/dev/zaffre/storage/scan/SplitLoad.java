@@ -20,6 +20,7 @@ final class SplitLoad {
     private final RowMask mask;
     private final List<ScanColumn> columns;
     private final ScanFactory factory;
+    private final PageCache pageCache;
     private final OperatorContext context;
     private final @Nullable ColumnLoad[] columnLoads;
     private final List<Entry<?>> pinnedEntries = new ArrayList<>();
@@ -33,7 +34,14 @@ final class SplitLoad {
     /** The earlier rows have been tested by the current condition or, after the last, emitted. */
     private int nextRow;
 
-    SplitLoad(ScanSplit split, RowMask mask, List<ScanColumn> columns, ScanFactory factory, OperatorContext context) {
+    SplitLoad(
+            ScanSplit split,
+            RowMask mask,
+            List<ScanColumn> columns,
+            ScanFactory factory,
+            PageCache pageCache,
+            OperatorContext context) {
+        this.pageCache = pageCache;
         this.split = split;
         this.mask = mask;
         this.columns = columns;
@@ -53,6 +61,10 @@ final class SplitLoad {
 
     ScanResources getResources() {
         return factory.getResources();
+    }
+
+    PageCache getPageCache() {
+        return pageCache;
     }
 
     int getBatchSize() {

@@ -53,7 +53,7 @@ final class StoredLoad extends ColumnLoad {
         if (stored != null) {
             ByteSource.Reader<Chunk> reader = createReader(stored.extent(), whole);
             try {
-                return CompletableFuture.completedFuture(PageCache.readFile(file.getPath(), reader));
+                return CompletableFuture.completedFuture(load.getPageCache().readFile(file.getPath(), reader));
             } catch (IOException _) {
                 // The blocking read also decides whether the copy is damaged.
                 return load.runIo(() -> file.read(reader));
