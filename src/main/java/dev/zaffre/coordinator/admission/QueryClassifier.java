@@ -17,7 +17,7 @@ public final class QueryClassifier {
     private static final long INITIAL_ROW_LIMIT = 5_000_000;
 
     /** A larger result may hold its workers' memory until its client has read it, so its plan is never interactive. */
-    private static final long MAX_RESULT_ROW_COUNT = 100_000;
+    public static final long MAX_RESULT_ROW_COUNT = 100_000;
 
     /** Converts the row limit to the CPU time after which a worker demotes a plan whose rows are expensive. */
     private static final long CPU_NANOS_PER_ROW = 50;

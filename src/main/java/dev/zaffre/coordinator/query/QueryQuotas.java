@@ -8,16 +8,21 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
+import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import java.util.function.Supplier;
 
-/** Bounds the number of open queries, and the heap that their statements and plans take. Thread-safe. */
+/** Bounds the number of open queries and of running exports, and the heap that their statements and plans take. Thread-safe. */
 final class QueryQuotas {
     private final FairQuota openQueries;
+    /** One that waits for spool space holds a thread and a segment outside the spool's limits. */
+    private final FairQuota exports;
+
     private final FairQuota heap;
 
     QueryQuotas(Configuration configuration, Metrics metrics) {
         openQueries = new FairQuota(configuration.get(QuerySettings.MAX_OPEN_COUNT));
+        exports = new FairQuota(configuration.get(QuerySettings.MAX_EXPORT_COUNT));
         heap = new FairQuota(configuration
                 .get(QuerySettings.HEAP_LIMIT)
                 .orElse(Runtime.getRuntime().maxMemory() / 3));
@@ -36,6 +41,19 @@ final class QueryQuotas {
                                 owner.user(),
                                 QuerySettings.MAX_OPEN_COUNT.key(),
                                 openQueries.getCapacity()));
+    }
+
+    /** Throws BUSY if {@code resultRowCount} makes the query an export, and the owner has its share of those. */
+    Reservation reserveExport(QueryOwner owner, long resultRowCount) {
+        return resizeOrRefuse(
+                exports.openReservation(owner, /* isInteractive= */ false),
+                resultRowCount > QueryClassifier.MAX_RESULT_ROW_COUNT ? 1 : 0,
+                () -> "%d large results are not yet spooled, and user %s has no more share of %s=%d"
+                        .formatted(
+                                exports.getReservedAmount(),
+                                owner.user(),
+                                QuerySettings.MAX_EXPORT_COUNT.key(),
+                                exports.getCapacity()));
     }
 
     /** Throws BUSY if the owner has its share of the heap, and MEMORY_LIMIT_EXCEEDED if waiting would not help. */

@@ -257,6 +257,8 @@ public final class QueryRegistry implements AutoCloseable {
             Workload workload = execution.getWorkload();
             Reservation openQuery = quotas.reserveOpenQuery(owner, workload.interactive());
             rollbackActions.add(openQuery::close);
+            Reservation export = quotas.reserveExport(owner, plan.estimatedRowCount());
+            rollbackActions.add(export::close);
             concurrencyLimits.checkCapacity(owner);
             execution.checkCapacity();
             long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes;
@@ -271,13 +273,15 @@ public final class QueryRegistry implements AutoCloseable {
                     Math.max(0, expectedBytes),
                     workload,
                     owner.group().spoolLimit());
-            return new Query(
+            Query query = new Query(
                     UUID.randomUUID().toString(),
                     submission,
                     new ExecutionHandle(execution, heap),
                     openQuery,
                     plan.columns(),
                     result);
+            var _ = query.whenEnded().thenRun(export::close);
+            return query;
         } catch (RuntimeException | Error e) {
             rollbackActions.forEach(Runnable::run);
             throw e;

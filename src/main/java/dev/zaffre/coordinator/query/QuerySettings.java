@@ -19,12 +19,19 @@ public final class QuerySettings {
             1,
             Integer.MAX_VALUE,
             configuration -> Math.clamp(configuration.get(NodeSettings.MEMORY) >> 18, 4096, 1 << 20));
+    public static final Setting<Integer> MAX_EXPORT_COUNT = Setting.ofInteger(
+            "query.max_export_count",
+            "Queries of a coordinator that expect over 100,000 rows and are not yet SPOOLED; more are BUSY. Default: one for each MB of node.memory, from 1,024 to 8,192.",
+            1,
+            Integer.MAX_VALUE,
+            configuration -> Math.clamp(configuration.get(NodeSettings.MEMORY) >> 20, 1024, 8192));
     public static final Setting<OptionalLong> HEAP_LIMIT = new Setting<>(
             "query.heap_limit",
             "Java heap for the statements and plans of a coordinator's queries; more are BUSY. Default: a third of the heap.",
             text -> OptionalLong.of(Units.parseSize(text)),
             _ -> OptionalLong.empty());
-    public static final List<Setting<?>> ALL = List.of(IDLE_TIMEOUT, TIMEOUT, MAX_OPEN_COUNT, HEAP_LIMIT);
+    public static final List<Setting<?>> ALL =
+            List.of(IDLE_TIMEOUT, TIMEOUT, MAX_OPEN_COUNT, MAX_EXPORT_COUNT, HEAP_LIMIT);
 
     private QuerySettings() {}
 }

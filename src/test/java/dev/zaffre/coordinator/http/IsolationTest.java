@@ -91,6 +91,19 @@ class IsolationTest {
     }
 
     @Test
+    void unfinishedExportsAreLimitedAndSmallQueriesAreNot() {
+        api = new ApiHarness(directory, "query.max_export_count=1");
+        FakeQuery export = FakeQuery.createIdle(1_000_000);
+        api.submitQuery(export);
+
+        assertError(api.postQuery(FakeQuery.createIdle(1_000_000), ""), ErrorCode.BUSY, "query.max_export_count=1");
+        api.assertResult(api.submitQuery(FakeQuery.createProducing(10)), 10, 10);
+        export.getWriter().finish();
+        assertThat(api.postQuery(FakeQuery.createIdle(1_000_000), "").getStatus())
+                .isEqualTo(201);
+    }
+
+    @Test
     void aGroupLimitsTheRunningQueries() throws IOException {
         startWithGroup("max_running_queries=1");
         FakeQuery first = FakeQuery.createIdle(1);
