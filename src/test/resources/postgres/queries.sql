@@ -85,3 +85,37 @@ SELECT x, y, (x, y) IN (SELECT k, v / 10 FROM numbers WHERE v IS NULL) FROM pair
 SELECT x, y, (x, y, 1) IN (SELECT k, v / 10, k FROM numbers WHERE v > 0) FROM pairs
 SELECT x, y, (x, y) NOT IN (SELECT k, v FROM numbers WHERE k < 0) FROM pairs
 SELECT x, y FROM pairs WHERE (x, y) NOT IN (SELECT k, v / 10 FROM numbers)
+
+-- Windows
+SELECT k, rank() OVER w, percent_rank() OVER w * 3 > 1, ntile(3) OVER (ORDER BY k), sum(k) OVER w FROM numbers WINDOW w AS (ORDER BY v DESC)
+SELECT k, lag(v, 1, -1) OVER w, lead(v, 9) OVER w, nth_value(k, 2) OVER w FROM numbers WINDOW p AS (), w AS (p ORDER BY k) ORDER BY rank() OVER w
+SELECT k, row_number() OVER () FROM (SELECT k FROM numbers ORDER BY k DESC) t
+SELECT DISTINCT count(*) OVER (PARTITION BY v) FROM numbers
+SELECT row_number() OVER (), count(*) OVER (ORDER BY 1)
+SELECT sum(rows) OVER (PARTITION BY partition ORDER BY range ROWS 1 PRECEDING) FROM (SELECT 1 AS rows, 2 AS range, 3 AS partition) qualify
+SELECT DISTINCT ON (v) * FROM numbers ORDER BY v, k DESC
+SELECT DISTINCT ON (x % 2) x, count(y) AS c FROM pairs GROUP BY x ORDER BY x % 2, c, x DESC
+SELECT DISTINCT ON (rank() OVER (ORDER BY v)) v FROM numbers
+SELECT DISTINCT ON (v) k FROM numbers ORDER BY k
+SELECT k FROM numbers WHERE rank() OVER () = 1
+SELECT k FROM numbers GROUP BY k HAVING rank() OVER () = 1
+SELECT rank() OVER () FROM numbers GROUP BY 1
+SELECT sum(rank() OVER ()) FROM numbers
+SELECT sum(rank() OVER ()) OVER () FROM numbers
+SELECT rank() OVER (ORDER BY k) FROM numbers GROUP BY v
+SELECT rank() FROM numbers
+SELECT abs(k) OVER () FROM numbers
+SELECT rank() OVER missing FROM numbers
+SELECT rank() OVER (w ORDER BY v) FROM numbers WINDOW w AS (ORDER BY k)
+SELECT sum(k) OVER (ROWS BETWEEN 1 FOLLOWING AND CURRENT ROW) FROM numbers
+SELECT sum(k) OVER (ROWS BETWEEN -1 PRECEDING AND CURRENT ROW) FROM numbers
+SELECT sum(k) OVER (ORDER BY k, v RANGE 1 PRECEDING) FROM numbers
+SELECT ntile(0) OVER () FROM numbers
+
+-- Ordered aggregates and bags
+SELECT mode() WITHIN GROUP (ORDER BY v), mode() WITHIN GROUP (ORDER BY k DESC), percentile_disc(0) WITHIN GROUP (ORDER BY v DESC) FROM numbers
+SELECT y, percentile_cont(0.3) WITHIN GROUP (ORDER BY x), string_agg(x::text, 'é' ORDER BY x DESC) FROM pairs GROUP BY y
+SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY k) FROM numbers
+SELECT sum(k) WITHIN GROUP (ORDER BY k) FROM numbers
+SELECT y FROM pairs EXCEPT ALL SELECT x FROM pairs
+SELECT y FROM pairs INTERSECT ALL SELECT x FROM pairs

@@ -11,3 +11,9 @@ GROUP BY b.id, p.label ORDER BY total DESC, b.id LIMIT 5000;
 -- A partitioned join.
 SELECT a.flag, count(*), count(b.id), sum(b.total), max(a.note) FROM bulk a
 FULL JOIN (SELECT id + 1000 AS id, sum(k) AS total FROM bulk GROUP BY 1) b ON b.id = a.id GROUP BY 1;
+-- Partitions of a window that exceed the memory.
+SELECT sum(position * id), sum(remaining), max(previous || id), count(previous)
+FROM (SELECT id, row_number() OVER w AS position, lag(note || id, 70000) OVER w AS previous,
+             sum(price) OVER (w ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS remaining
+      FROM bulk WINDOW w AS (ORDER BY n, id)) AS windows;
+SELECT flag, median(id * n), max_by(id, id % 1000 * 1000000 + id) FROM bulk GROUP BY flag;

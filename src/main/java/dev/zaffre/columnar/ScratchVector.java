@@ -1,4 +1,5 @@
 package dev.zaffre.columnar;
+import java.util.ArrayList;
 
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
@@ -26,6 +27,15 @@ public final class ScratchVector {
     /** Returns one vector for each of {@code types}. */
     public static List<ScratchVector> createAll(List<Type> types, MemoryContext memory) {
         return types.stream().map(type -> new ScratchVector(type, memory)).toList();
+    }
+
+    /** Applies {@link #gather} to each column of {@code source}, with the vector at the same index of {@code targets}. */
+    public static Batch gatherRows(List<ScratchVector> targets, Batch source, int[] rows, int count) {
+        List<Vector> columns = new ArrayList<>();
+        for (int index = 0; index < targets.size(); index++) {
+            columns.add(targets.get(index).gather(source.getColumn(index), rows, count));
+        }
+        return new Batch(count, columns);
     }
 
     public Type getType() {

@@ -1,4 +1,6 @@
 package dev.zaffre.dispatch;
+import dev.zaffre.execution.window.RankFilterOperator;
+import dev.zaffre.execution.window.WindowOperator;
 
 import com.google.common.collect.Iterables;
 import dev.zaffre.columnar.Type;
@@ -140,7 +142,9 @@ final class PipelineAssembler {
             case PlanNode.Expand expand -> new ExpandOperatorFactory(expand);
             case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);
             case PlanNode.Sort sort -> new SortFactory(sort);
-            case PlanNode.Limit limit -> _ -> new LimitOperator(limit);
+            case PlanNode.Window window -> context -> new WindowOperator(window, context);
+case PlanNode.RankFilter filter -> context -> new RankFilterOperator(filter, context.getMemory());
+case PlanNode.Limit limit -> _ -> new LimitOperator(limit);
             case PlanNode.Sample sample -> context -> new SampleOperator(sample, context);
             default -> bindings.createDataStep(step, fragment);
         };

@@ -215,6 +215,26 @@ public sealed interface PlanNode {
         }
     }
 
+    /** Emits {@code outputs}, then {@code calls}. The rows of each partition of its input are adjacent, and in {@code order}. */
+    record Window(PlanNode input, List<Integer> partitionKeys, List<SortKey> order, List<Integer> outputs, List<WindowCall> calls) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return concatenate(select(input.getOutputTypes(), outputs), calls.stream().map(WindowCall::type).toList());
+        }
+    }
+
+    /**
+     * Drops rows whose rank in {@code order} within their partition exceeds {@code limit}. It may keep any of them.
+     *
+     * @param dense whether equal rows count once
+     */
+    record RankFilter(PlanNode input, List<Integer> partitionKeys, List<SortKey> order, int limit, boolean dense) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return input.getOutputTypes();
+        }
+    }
+
     /** Skips {@code offset} rows and emits the next {@code limit}. */
     record Limit(PlanNode input, long offset, long limit) implements PlanNode {
         @Override

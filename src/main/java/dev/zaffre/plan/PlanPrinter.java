@@ -88,7 +88,9 @@ public final class PlanPrinter {
                 "Aggregate " + (aggregate.partial() ? "partial " : "") + "keys=" + aggregate.keys() + " "
                         + format(aggregate.calls(), PlanPrinter::formatCall);
             case PlanNode.Sort sort -> "Sort " + formatOrder(sort.order()) + formatLimit(sort.limit());
-            case PlanNode.Limit limit -> "Limit offset=" + limit.offset() + formatLimit(limit.limit());
+            case PlanNode.Window window -> "Window partition=" + window.partitionKeys() + " order=" + formatOrder(window.order()) + " outputs=" + window.outputs() + format(window.calls(), PlanPrinter::formatWindowCall);
+case PlanNode.RankFilter filter -> "RankFilter partition=" + filter.partitionKeys() + " order=" + formatOrder(filter.order()) + formatLimit(filter.limit());
+case PlanNode.Limit limit -> "Limit offset=" + limit.offset() + formatLimit(limit.limit());
             case PlanNode.Sample sample -> "Sample stride=" + sample.stride() + " outputs=" + sample.outputs();
         };
     }
@@ -97,6 +99,11 @@ public final class PlanPrinter {
         return call.function() == AggregateCall.Function.COUNT_ROWS
                 ? "count(*)"
                 : call.function().name().toLowerCase(Locale.ROOT) + "(#" + call.argumentIndex() + ")";
+    }
+
+    private static String formatWindowCall(WindowCall call) {
+        ColumnReference argument = call.argument();
+        return call.function().name().toLowerCase(Locale.ROOT) + (argument == null ? "()" : "(#" + argument.index() + ")");
     }
 
     private static String formatLimit(long limit) {

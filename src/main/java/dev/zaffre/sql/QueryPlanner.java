@@ -134,7 +134,7 @@ public final class QueryPlanner {
         Generation generation = latestGeneration;
         if (generation == null || generation.tables() != tables) {
             QueryParser parser = generation == null
-                    ? new QueryParser(tables)
+                    ? new QueryParser(tables, RelationBinder.FUNCTION_NAMES)
                     : generation.parser().withTables(tables);
             generation = new Generation(tables, parser, new PlanCache(cacheSize));
             latestGeneration = generation;

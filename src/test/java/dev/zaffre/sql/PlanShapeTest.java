@@ -371,6 +371,23 @@ class PlanShapeTest {
     }
 
     @Test
+    void windowsShareTheExchangeAndTheSortThatServeThem() {
+        assertThat(Plans.describeShape("""
+                SELECT sum(amount) OVER (PARTITION BY store_id), rank() OVER (PARTITION BY store_id, channel ORDER BY amount),
+                       lag(amount) OVER (PARTITION BY store_id ORDER BY sale_id) FROM sales"""))
+                .startsWith("SOURCE: sales -> Hash")
+                .hasSize(3)
+                .element(1).asString().matches("PARTITIONED: RemoteSource(, Sort(, Window|, Project)+){2} -> Gather");
+    }
+
+    @Test
+    void boundOnARankAndFilterOnAPartitionKeyApplyBeforeTheExchange() {
+        String sql = "SELECT sale_id FROM sales QUALIFY rank() OVER (PARTITION BY channel ORDER BY amount) <= 3 AND channel <> 'web'";
+        assertThat(Plans.describeShape(sql)).startsWith("SOURCE: sales, RankFilter -> Hash");
+        assertThat(Plans.describeScanFilter(sql)).isEqualTo("(channel <> 'web')");
+    }
+
+    @Test
     void filtersAreDerivedFromJoinKeysAndDisjunctions() {
         assertThat(
                         describeScanFilter(

@@ -35,6 +35,7 @@ class RefusalTest {
             SELECT sum(channel) FROM sales                       | Expected a number, not VARCHAR
             SELECT missing(1)                                    | Unknown function 'missing'
             SELECT lenght('a')                                   | did you mean 'length'?
+            SELECT channel, medain(amount) FROM sales GROUP BY 1 | did you mean 'median'?
             SELECT stdev(amount) FROM sales                      | did you mean 'stddev'?
             SELECT x FROM (SELECT 1 AS x, 2 AS x) j              | column 8: Column 'x' is ambiguous
             SELECT upper('a', 'b')                               | does not take 2 arguments
@@ -51,14 +52,14 @@ class RefusalTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             DELETE FROM sales                                    | DELETE statements
-            SELECT rank() OVER (ORDER BY amount) FROM sales      | Window functions
+            SELECT count(*) OVER (ORDER BY amount GROUPS 1 PRECEDING) FROM sales | GROUPS frames
             WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r       | WITH RECURSIVE
-            SELECT region, string_agg(store_name, ',') FROM store GROUP BY 1 | string_agg
+            SELECT string_agg(store_name, ',') OVER () FROM store | string_agg is not supported with OVER
             SELECT (SELECT max(amount) FROM store) FROM sales    | only columns of an enclosing query
             SELECT 'xa' ILIKE 'xa' ESCAPE 'X'                    | the letter 'X' as its ESCAPE
             SELECT to_char(sale_date, 'DDth') FROM sales         | The pattern 'DDth' of to_char
             SELECT regexp_replace('a', 'a', 'b', 'x')            | The flags of regexp_replace are 'x'
-            SELECT 1 INTERSECT ALL SELECT 1                      | INTERSECT ALL
+            SELECT lag(amount, quantity) OVER () FROM sales      | The offset of lag
             SELECT INTERVAL '1 day'                              | An interval is supported only
             SELECT * FROM events                                 | Column 'tags' of table 'Events'
             SELECT count(*) FROM customer_profile                | on its key 'customer_id'

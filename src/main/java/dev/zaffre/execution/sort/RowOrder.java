@@ -14,31 +14,35 @@ import java.util.List;
  * A sort order over the rows of batches. A row has two prefix words: if the prefixes of two rows differ, their signed,
  * lexicographic order is the order of the rows, and otherwise {@link #compareRows} decides.
  */
-final class RowOrder {
+public final class RowOrder {
     private final SortKey[] keys;
 
-    RowOrder(List<SortKey> order) {
+    public RowOrder(List<SortKey> order) {
         keys = order.toArray(SortKey[]::new);
     }
 
-    int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
+    public int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
         for (SortKey key : keys) {
-            Vector leftColumn = left.getColumn(key.columnIndex());
-            Vector rightColumn = right.getColumn(key.columnIndex());
-            boolean isLeftNull = leftColumn.isNull(leftRow);
-            if (isLeftNull != rightColumn.isNull(rightRow)) {
-                return isLeftNull == key.nullsFirst() ? -1 : 1;
-            }
-            int comparison = isLeftNull ? 0 : compareValues(leftColumn, leftRow, rightColumn, rightRow);
+            int comparison = compareKeys(key, left.getColumn(key.columnIndex()), leftRow, right.getColumn(key.columnIndex()), rightRow);
             if (comparison != 0) {
-                return key.descending() ? -comparison : comparison;
+                return comparison;
             }
         }
         return 0;
     }
 
+    /** Compares two values of one type in the direction of {@code key}. */
+    public static int compareKeys(SortKey key, Vector left, int leftRow, Vector right, int rightRow) {
+        boolean isLeftNull = left.isNull(leftRow);
+        if (isLeftNull != right.isNull(rightRow)) {
+            return isLeftNull == key.nullsFirst() ? -1 : 1;
+        }
+        int comparison = isLeftNull ? 0 : compareValues(left, leftRow, right, rightRow);
+        return key.descending() ? -comparison : comparison;
+    }
+
     /** Stores the first prefix word of each row. */
-    void computeFirstWords(Batch batch, long[] words) {
+    public void computeFirstWords(Batch batch, long[] words) {
         if (keys.length == 0) {
             Arrays.fill(words, 0, batch.rowCount(), 0);
         } else {
@@ -47,7 +51,7 @@ final class RowOrder {
     }
 
     /** Stores the second prefix word of each row: the second key if the first word holds the whole first key. */
-    void computeSecondWords(Batch batch, long[] firstWords, long[] words) {
+    public void computeSecondWords(Batch batch, long[] firstWords, long[] words) {
         int rowCount = batch.rowCount();
         if (keys.length > 0 && batch.getColumn(keys[0].columnIndex()).getLayout() == Layout.STRING) {
             encodeKey(batch, keys[0], 1, words);
@@ -59,7 +63,8 @@ final class RowOrder {
         }
     }
 
-    private static int compareValues(Vector left, int leftRow, Vector right, int rightRow) {
+    /** Compares two values of one type that are not NULL. */
+public static int compareValues(Vector left, int leftRow, Vector right, int rightRow) {
         return switch (left.getLayout()) {
             case LONG -> Long.compare(left.getLong(leftRow), right.getLong(rightRow));
             case DOUBLE ->

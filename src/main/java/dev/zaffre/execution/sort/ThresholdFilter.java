@@ -57,17 +57,10 @@ final class ThresholdFilter {
                 selectedRows[count++] = row;
             }
         }
-        if (count == batch.rowCount()) {
-            return batch;
-        }
-        List<Vector> selectedColumns = new ArrayList<>();
-        for (int index = 0; index < columns.size(); index++) {
-            selectedColumns.add(columns.get(index).gather(batch.getColumn(index), selectedRows, count));
-        }
-        return new Batch(count, selectedColumns);
-    }
+        return count == batch.rowCount() ? batch : ScratchVector.gatherRows(columns, batch, selectedRows, count);
+}
 
-    private int narrowBySecondWords(Batch batch, int candidateCount) {
+private int narrowBySecondWords(Batch batch, int candidateCount) {
         secondWords = ScratchArrays.ensureLength(secondWords, batch.rowCount());
         order.computeSecondWords(batch, words, secondWords);
         int count = 0;

@@ -40,7 +40,7 @@ import org.apache.calcite.rel.logical.LogicalAggregate;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.util.ImmutableBitSet;
 
-/** Expresses the aggregate functions, FILTER and grouping sets of one aggregation with the engine's primitives. */
+/** Binds one aggregation, with its FILTER clauses and grouping sets. */
 final class AggregateBinder {
     /** The widest input whose variance is computed from exact sums. */
     private static final int MAX_EXACT_VARIANCE_DIGITS = 12;
@@ -63,14 +63,7 @@ final class AggregateBinder {
     }
 
     BoundRelation bind() {
-        List<Expression> results = new ArrayList<>();
-        for (AggregateCall function : node.getAggCallList()) {
-            Operation.Named named = (Operation.Named) requireNonNull(Operation.find(function.getAggregation()));
-            results.add(context.locateErrors(named.lineNumber(), () -> bindFunction(named.name(), function)));
-        }
-        List<ColumnReference> keys =
-                node.getGroupSet().asList().stream().map(this::getField).toList();
-        Relation rows = Relations.extend(input.relation(), arguments);
+        List<ColumnReference> keys = node.getGroupSet().asList().stream().map(this::getField).toList();
         List<ColumnReference> groupKeys = keys.stream().distinct().toList();
         if (hasGroupingSets()) {
             keys = node.getGroupSet().asList().stream()
@@ -78,8 +71,15 @@ final class AggregateBinder {
                     .toList();
             groupKeys = concatenate(
                     keys.stream().filter(key -> !key.equals(groupingSetIndex)).toList(), List.of(groupingSetIndex));
-            rows = expandGroupingSets(rows, groupKeys);
         }
+        OrderedAggregates orderedAggregates = new OrderedAggregates(columns, groupKeys, accumulators);
+        List<Expression> results = new ArrayList<>();
+        for (AggregateCall function : node.getAggCallList()) {
+            Operation.Aggregate operation = (Operation.Aggregate) requireNonNull(Operation.find(function.getAggregation()));
+            results.add(context.locateErrors(operation.lineNumber(), () -> bindFunction(operation, function, orderedAggregates)));
+        }
+        Relation rows = Relations.extend(input.relation(), arguments);
+        rows = orderedAggregates.addWindows(hasGroupingSets() ? expandGroupingSets(rows, groupKeys, orderedAggregates.listInputs()) : rows);
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> values = results.stream()
                 .map(result -> columns.assign(result, assignments))
@@ -97,151 +97,37 @@ final class AggregateBinder {
         return !node.getGroupSets().equals(List.of(node.getGroupSet()));
     }
 
-    private Expression bindFunction(String name, AggregateCall function) {
+    private Expression bindFunction(Operation.Aggregate operation, AggregateCall function, OrderedAggregates orderedAggregates) {
+        String name = operation.name();
         if (name.equals("grouping")) {
             return bindGrouping(function.getArgList());
         }
-        boolean countsRows = name.equals("count") && function.getArgList().isEmpty();
-        if (function.getArgList().size() != 1 && !countsRows) {
-            throw createInvalidError("The function " + name + " takes one argument");
+        List<Expression> values = function.getArgList().stream().map(index -> getArgument(index, function)).toList();
+        UnaryOperator<Expression> applyFilter = value -> function.hasFilter() ? choose(getField(function.filterArg), value) : value;
+        if (OrderedAggregates.NAMES.contains(name)) {
+            return orderedAggregates.bind(operation, values, function.isDistinct(), value -> columns.assign(applyFilter.apply(value), arguments));
         }
-        if (countsRows && !function.hasFilter() && !hasGroupingSets()) {
+        if (!operation.directions().isEmpty()) {
+            throw createInvalidError("The function " + name + " does not take WITHIN GROUP");
+        }
+        if (name.equals("count") && values.isEmpty() && !function.hasFilter() && !hasGroupingSets()) {
             return accumulators.add(COUNT_ROWS, null, false, Type.BIGINT);
         }
-        Expression value = countsRows ? TRUE : getArgument(function);
-        Input argument = new Input(value, function);
-        return switch (name) {
-            case "count" -> argument.count();
-            case "sum" -> argument.requireNumber().sum();
-            case "avg" -> bindAverage(argument.requireNumber());
-            case "min", "any_value" -> argument.accumulate(MIN, value.type());
-            case "max" -> argument.accumulate(MAX, value.type());
-            case "bool_and", "every" -> argument.map(Operators::toBoolean).accumulate(MIN, Type.BOOLEAN);
-            case "bool_or" -> argument.map(Operators::toBoolean).accumulate(MAX, Type.BOOLEAN);
-            default -> bindVariance(name, argument.requireNumber());
-        };
+        boolean countsDistinct = name.endsWith("_distinct");
+        boolean isDistinct = function.isDistinct() || countsDistinct;
+        AggregateFunctions.Primitives primitives = (primitive, value, type) -> accumulators.add(primitive, columns.assign(applyFilter.apply(value), arguments), isDistinct && primitive != MIN && primitive != MAX, type);
+        return new AggregateFunctions(primitives, isDistinct, context.isRepeated(node)).bind(countsDistinct ? "count" : name, values);
     }
 
     /** Returns the argument's definition where FILTER must keep it from failing, or its type is still open. */
-    private Expression getArgument(AggregateCall function) {
-        ColumnReference field = getField(function.getArgList().getFirst());
+    private Expression getArgument(int fieldIndex, AggregateCall function) {
+        ColumnReference field = getField(fieldIndex);
         Expression definition =
                 input.relation() instanceof Extend extend ? extend.assignments().get(field) : null;
         return definition != null
                         && ((function.hasFilter() && definition instanceof Call) || definition instanceof Literal)
                 ? definition
                 : field;
-    }
-
-    /** The input of one aggregate function. */
-    private final class Input {
-        final Expression value;
-        final AggregateCall function;
-
-        Input(Expression value, AggregateCall function) {
-            this.value = value;
-            this.function = function;
-        }
-
-        Input map(UnaryOperator<Expression> mapper) {
-            return new Input(mapper.apply(value), function);
-        }
-
-        Input requireNumber() {
-            return map(Coercions::requireNumber);
-        }
-
-        ColumnReference count() {
-            return accumulate(COUNT, Type.BIGINT);
-        }
-
-        Expression sum() {
-            Type type = value.type();
-            if (Types.isApproximate(type)) {
-                return context.isRepeated(node)
-                        ? Repeatability.computePreciseSum(count(), sumPowers())
-                        : accumulate(SUM, Type.DOUBLE);
-            }
-            boolean isNarrow = type.isInteger() && !type.equals(Type.BIGINT);
-            return accumulate(SUM, isNarrow ? Type.BIGINT : Type.decimal(Type.MAX_PRECISION, type.scale()));
-        }
-
-        ColumnReference sumPowers() {
-            return map(number -> cast(number, Type.DOUBLE)).accumulate(Function.POWER_SUMS, Type.VARBINARY);
-        }
-
-        ColumnReference accumulate(Function primitive, Type type) {
-            Expression filtered = function.hasFilter() ? choose(getField(function.filterArg), value) : value;
-            boolean isDistinct = function.isDistinct() && primitive != MIN && primitive != MAX;
-            return accumulators.add(primitive, columns.assign(filtered, arguments), isDistinct, type);
-        }
-    }
-
-    private static Expression bindAverage(Input argument) {
-        Type type = argument.value.type();
-        // The sum is NULL whenever the count is 0.
-        return Types.isApproximate(type)
-                ? Operators.bind("/", List.of(argument.sum(), argument.count()))
-                : call(
-                        ScalarFunction.DIVIDE,
-                        Arithmetic.createQuotientType(Types.countIntegerDigits(type), type.scale()),
-                        argument.sum(),
-                        argument.count());
-    }
-
-    private static Expression bindVariance(String name, Input number) {
-        if (number.function.isDistinct()) {
-            throw createUnsupportedError(name + "(DISTINCT) is not supported");
-        }
-        Type type = number.value.type();
-        boolean isExact =
-                type.isExactNumeric() && Types.countIntegerDigits(type) + type.scale() <= MAX_EXACT_VARIANCE_DIGITS;
-        Input argument = number.map(
-                value -> cast(value, isExact ? Type.decimal(MAX_EXACT_VARIANCE_DIGITS, type.scale()) : Type.DOUBLE));
-        Expression divisor = subtract(argument.count(), toLiteral(name.endsWith("_pop") ? 0 : 1));
-        Expression variance = Operators.bind(
-                "/", List.of(isExact ? sumExactDeviations(argument) : sumApproximateDeviations(argument), divisor));
-        return choose(
-                Operators.bind(">", List.of(divisor, toLiteral(0))),
-                name.startsWith("stddev") ? Functions.bind("sqrt", List.of(variance)) : variance);
-    }
-
-    /**
-     * Returns the sum of the squared deviations from the mean, as a DOUBLE. They are summed exactly around the rounded mean,
-     * because the square of the sum would overflow for large inputs.
-     */
-    private static Expression sumExactDeviations(Input argument) {
-        Expression sum = argument.sum();
-        Expression roundedMean = call(ScalarFunction.DIVIDE, argument.value.type(), sum, argument.count());
-        Expression remainder = subtract(sum, multiply(roundedMean, argument.count()));
-        Expression squareSum = argument.map(value -> multiply(value, value)).sum();
-        Expression deviations =
-                subtract(squareSum, multiply(roundedMean, Operators.bind("+", List.of(sum, remainder))));
-        Expression correction =
-                Operators.bind("/", List.of(cast(multiply(remainder, remainder), Type.DOUBLE), argument.count()));
-        return subtract(deviations, correction);
-    }
-
-    /** As {@link #sumExactDeviations}, and exactly 0 for equal finite values. */
-    private static Expression sumApproximateDeviations(Input argument) {
-        Expression minimum = argument.accumulate(MIN, Type.DOUBLE);
-        Expression maximum = argument.accumulate(MAX, Type.DOUBLE);
-        return choose(
-                test(ScalarFunction.EQUAL, minimum, maximum),
-                call(ScalarFunction.SUBTRACT, Type.DOUBLE, maximum, minimum),
-                call(
-                        ScalarFunction.SQUARED_DEVIATION_SUM,
-                        Type.DOUBLE,
-                        argument.sumPowers(),
-                        cast(argument.count(), Type.DOUBLE)));
-    }
-
-    private static Expression subtract(Expression left, Expression right) {
-        return Operators.bind("-", List.of(left, right));
-    }
-
-    private static Expression multiply(Expression left, Expression right) {
-        return Operators.bind("*", List.of(left, right));
     }
 
     private Expression bindGrouping(List<Integer> fieldIndexes) {
@@ -264,8 +150,7 @@ final class AggregateBinder {
     }
 
     /** Emits each row once for each grouping set, and a row of NULLs for an empty set, which has a group even without input. */
-    private Relation expandGroupingSets(Relation rows, List<ColumnReference> groupKeys) {
-        List<ColumnReference> values = accumulators.listArguments();
+    private Relation expandGroupingSets(Relation rows, List<ColumnReference> groupKeys, List<ColumnReference> values) {
         List<List<Expression>> projectionLists = new ArrayList<>();
         List<List<Literal>> seedRows = new ArrayList<>();
         List<Integer> keyIndexes = node.getGroupSet().asList().stream()

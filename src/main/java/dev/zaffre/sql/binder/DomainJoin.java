@@ -1,4 +1,5 @@
 package dev.zaffre.sql.binder;
+import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.coalesce;
@@ -103,7 +104,8 @@ record DomainJoin(Relation relation, Map<ColumnReference, ColumnReference> domai
                                     .map(list -> input.rewrite(Relations.<Expression>concatenate(list, outerColumns)))
                                     .toList()));
                 case Aggregate aggregate -> rebuildAggregate(aggregate, input);
-                case Sort sort when !sort.dropsRows() -> input;
+                case Window window -> input.withRelation(new Window(input.relation, concatenate(window.partitionKeys(), input.listColumns()), window.order(), window.tieBreakers(), window.calls(), null));
+case Sort sort when !sort.dropsRows() -> input;
                 default ->
                     throw createUnsupportedError(
                             "LIMIT and OFFSET in a correlated subquery are supported only as a final LIMIT 1 or in EXISTS");

@@ -1,4 +1,5 @@
 package dev.zaffre.sql.binder;
+import java.util.Map;
 
 import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.Scalars.call;
@@ -36,19 +37,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Types the expressions of one Calcite node. Subqueries become joins on top of the node's inputs. */
 final class ExpressionBinder {
-    private static final Pattern QUANTIFIED_COMPARISON = Pattern.compile("([<=>]+) (some|all)");
+    /** The functions that need more than their arguments, and so are not in {@link Functions}. */
+static final Set<String> CONTEXT_FUNCTIONS = Set.of("now", "current_timestamp", "localtimestamp", "current_date", "row");
+
+private static final Pattern QUANTIFIED_COMPARISON = Pattern.compile("([<=>]+) (some|all)");
     private static final Set<String> ADDITIVE_OPERATORS = Set.of("+", "-");
     private static final Set<String> FIELD_FUNCTIONS = Set.of("extract", "date_part");
 
     private final BindContext context;
     private final List<ColumnReference> fields;
     private final SubqueryBinder subqueries;
+private final Map<RexNode, Expression> windowResults;
     /** True for the rows that reach the branch of CASE or COALESCE that is being bound, if it has a subquery. */
     private Expression branchCondition = TRUE;
 
     /** Creates a binder for expressions over {@code fields}, which come from {@code inputs}. */
     ExpressionBinder(BindContext context, List<ColumnReference> fields, List<Relation> inputs) {
-        this.context = context;
+this(context, fields, inputs, Map.of());
+}
+
+/** Creates a binder for expressions that may also have the window functions of {@code windowResults}. */
+ExpressionBinder(BindContext context, List<ColumnReference> fields, List<Relation> inputs, Map<RexNode, Expression> windowResults) {
+this.windowResults = windowResults;
+this.context = context;
         this.fields = fields;
         this.subqueries = new SubqueryBinder(context, inputs);
     }
@@ -109,7 +120,14 @@ final class ExpressionBinder {
                 yield context.locateErrors(subquery.lineNumber(), () -> subqueries.bindScalar(query));
             }
             case Operation.Named named -> context.locateErrors(named.lineNumber(), prepare(named.name(), call));
-            case null -> throw createUnsupportedError("Row values are not supported in ORDER BY");
+            case Operation.Window _, Operation.Aggregate _ -> {
+  Expression result = windowResults.get(call);
+  if (result == null) {
+     throw createInvalidError("Window functions are allowed only in the select list, QUALIFY and ORDER BY");
+  }
+  yield result;
+}
+case null -> throw createUnsupportedError("Row values are not supported in ORDER BY");
         };
     }
 
@@ -250,7 +268,7 @@ final class ExpressionBinder {
         return hasName(node, "-") && terms.size() == 2 && terms.stream().noneMatch(ExpressionBinder::isInterval);
     }
 
-    private static boolean isInterval(RexNode node) {
+    static boolean isInterval(RexNode node) {
         List<RexNode> operands = getOperands(node);
         return switch (findOperation(node)) {
             case Operation.Cast conversion -> conversion.target().name().equals("interval");
@@ -262,7 +280,7 @@ final class ExpressionBinder {
         };
     }
 
-    private Interval bindInterval(RexNode node) {
+    Interval bindInterval(RexNode node) {
         List<RexNode> operands = getOperands(node);
         if (findOperation(node) instanceof Operation.Cast conversion) {
             Expression text = bind(operands.getFirst());
@@ -295,7 +313,7 @@ final class ExpressionBinder {
         return hasName(node, "row") ? bindAll(getOperands(node)) : List.of(bind(node));
     }
 
-    private List<Expression> bindAll(List<RexNode> nodes) {
+    List<Expression> bindAll(List<RexNode> nodes) {
         List<Expression> values = new ArrayList<>();
         for (RexNode node : nodes) {
             List<Literal> members = findOperation(node) instanceof Operation.Placeholder placeholder
@@ -311,11 +329,11 @@ final class ExpressionBinder {
                 && named.name().equals(name);
     }
 
-    private static @Nullable Operation findOperation(RexNode node) {
+    static @Nullable Operation findOperation(RexNode node) {
         return node instanceof RexCall call ? Operation.find(call.getOperator()) : null;
     }
 
-    private static List<RexNode> getOperands(RexNode node) {
+    static List<RexNode> getOperands(RexNode node) {
         return node instanceof RexCall call ? call.getOperands() : List.of();
     }
 }

@@ -1,4 +1,5 @@
 package dev.zaffre.sql.binder;
+import java.util.Set;
 
 import static dev.zaffre.columnar.Type.BIGINT;
 import static dev.zaffre.columnar.Type.BOOLEAN;
@@ -58,28 +59,17 @@ final class Functions {
 
     private Functions() {}
 
-    static Expression bind(String name, List<Expression> arguments) {
+    static Set<String> listNames() {
+ return DEFINITIONS.keySet();
+}
+
+static Expression bind(String name, List<Expression> arguments) {
         Definition definition = DEFINITIONS.get(name);
         if (definition == null) {
-            throw createInvalidError("Unknown function '" + name + "'"
-                    + findNearestName(name)
-                            .map("; did you mean '%s'?"::formatted)
-                            .orElse(""));
-        }
-        if (arguments.size() < definition.minCount() || arguments.size() > definition.maxCount()) {
-            throw createInvalidError("The function " + name + " does not take " + arguments.size() + " arguments");
-        }
-        return definition.binder().apply(arguments);
-    }
-
-    /** Returns the function with the smallest edit distance from {@code name}, if that is at most half of its length. */
-    private static Optional<String> findNearestName(String name) {
-        ToIntFunction<String> computeDistance =
-                candidate -> LevenshteinDistance.getDefaultInstance().apply(name, candidate);
-        return Stream.concat(DEFINITIONS.keySet().stream(), Operation.AGGREGATE_NAMES.stream())
-                .filter(candidate ->
-                        !candidate.contains(" ") && computeDistance.applyAsInt(candidate) <= name.length() / 2)
-                .min(Comparator.comparingInt(computeDistance).thenComparing(Comparator.naturalOrder()));
+            throw createInvalidError("Unknown function or operator '" + name + "'");
+}
+requireArgumentCount(name, arguments, definition.minCount(), definition.maxCount());
+return definition.binder().apply(arguments);
     }
 
     /** Returns {@code value} as a DATE or TIMESTAMP, or throws INVALID_SQL if it is neither. */
@@ -273,6 +263,19 @@ final class Functions {
     private static Expression formatValue(Expression value) {
         Expression text = cast(value, VARCHAR);
         return value.type().equals(BOOLEAN) ? call(ScalarFunction.LEFT, VARCHAR, text, toLiteral(1)) : text;
+    }
+
+    static long requireConstantInteger(Expression value, String description) {
+        if (Coercions.coerce(value, BIGINT) instanceof Literal literal && literal.getValue() instanceof Long number) {
+            return number;
+        }
+        throw createUnsupportedError(description + " must be an integer constant");
+    }
+
+    static void requireArgumentCount(String name, List<Expression> arguments, int minCount, int maxCount) {
+        if (arguments.size() < minCount || arguments.size() > maxCount) {
+            throw createInvalidError("The function " + name + " does not take " + arguments.size() + " arguments");
+        }
     }
 
     static String requireConstantText(Expression value, String description) {

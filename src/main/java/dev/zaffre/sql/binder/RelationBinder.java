@@ -1,4 +1,7 @@
 package dev.zaffre.sql.binder;
+import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.FunctionNames;
+import com.google.common.collect.Sets;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.TRUE;
@@ -51,7 +54,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns Calcite's untyped relational tree into a typed logical plan without subqueries. */
 public final class RelationBinder {
-    private final BindContext context;
+    public static final FunctionNames FUNCTION_NAMES = new FunctionNames(Sets.union(Functions.listNames(), ExpressionBinder.CONTEXT_FUNCTIONS));
+
+private final BindContext context;
     private final ColumnRegistry columns;
 
     RelationBinder(BindContext context) {
@@ -122,8 +127,16 @@ public final class RelationBinder {
     }
 
     private BoundRelation bindProject(LogicalProject project) {
-        BoundRelation input = bindNode(project.getInput());
-        ExpressionBinder binder = new ExpressionBinder(context, input.fields(), List.of(input.relation()));
+        List<RexNode> windowFilters = List.of();
+        BoundRelation input;
+        if (project.getInput() instanceof LogicalFilter filter && ExpressionBinder.hasName(filter.getCondition(), Operation.WINDOW_FILTERS)) {
+            List<RexNode> conditions = ExpressionBinder.getOperands(filter.getCondition());
+            input = bindCondition(bindNode(filter.getInput()), conditions.getFirst());
+            windowFilters = conditions.subList(1, conditions.size());
+        } else {
+            input = bindNode(project.getInput());
+        }
+        ExpressionBinder binder = new WindowBinder(context, project, input).bindWindows(windowFilters);
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> fields = new ArrayList<>();
         for (RexNode projection : project.getProjects()) {
@@ -193,15 +206,11 @@ public final class RelationBinder {
         if (operation.kind == SqlKind.UNION) {
             return operation.all ? operations.unionAll(inputs) : operations.union(inputs);
         }
-        if (operation.all) {
-            throw createUnsupportedError(operation.kind + " ALL is not supported");
-        }
-        return inputs.stream()
-                .reduce((left, right) -> operations.compare(left, right, operation.kind == SqlKind.INTERSECT))
-                .orElseThrow();
-    }
+        boolean intersects = operation.kind == SqlKind.INTERSECT;
+return inputs.stream().reduce((left, right) -> operations.compare(left, right, intersects, operation.all)).orElseThrow();
+}
 
-    /** Returns the inputs of {@code operation}, with those of nested unions that it makes redundant in their place. */
+/** Returns the inputs of {@code operation}, with those of nested unions that it makes redundant in their place. */
     private static Stream<RelNode> listOperands(SetOp operation) {
         return operation.getInputs().stream()
                 .flatMap(input -> operation.kind == SqlKind.UNION

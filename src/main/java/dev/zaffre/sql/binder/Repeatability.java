@@ -1,4 +1,5 @@
 package dev.zaffre.sql.binder;
+import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
@@ -26,11 +27,12 @@ import java.util.Map;
 final class Repeatability {
     private Repeatability() {}
 
-    /** Breaks the ties of each LIMIT in {@code relation}, and makes its DOUBLE sums precise. */
+    /** Breaks the ties of each LIMIT and window in {@code relation}, and makes its DOUBLE sums precise. */
     static Relation makeRepeatable(Relation relation, ColumnRegistry columns) {
         return switch (Relations.mapInputs(relation, input -> makeRepeatable(input, columns))) {
             case Sort sort -> Relations.breakTies(sort, columns.list(Relations.findOutputs(sort)), columns);
-            case Aggregate aggregate -> replaceApproximateSums(aggregate, columns);
+            case Window window -> Relations.breakTies(window, columns.list(Relations.findOutputs(window.input())), columns);
+case Aggregate aggregate -> replaceApproximateSums(aggregate, columns);
             case Relation other -> other;
         };
     }

@@ -71,8 +71,12 @@ record SetOperations(BindContext context) {
         return new BoundRelation(new Aggregate(all.relation(), all.fields(), Map.of()), all.fields());
     }
 
-    /** Returns the distinct rows of {@code left} that {@code right} has if {@code isInRight}, and otherwise lacks. */
-    BoundRelation compare(BoundRelation left, BoundRelation right, boolean isInRight) {
+    /**
+ * Returns the rows of {@code left} that {@code right} has if {@code isInRight}, and otherwise lacks.
+ *
+ * @param keepsDuplicates whether the copies of a row on each side are numbered, and so count as different rows
+ */
+    BoundRelation compare(BoundRelation left, BoundRelation right, boolean isInRight, boolean keepsDuplicates) {
         BoundRelation all = unionAll(List.of(tagSide(left, FALSE), tagSide(right, TRUE)));
         List<ColumnReference> fields = all.fields().subList(0, left.fields().size());
         ColumnReference onlyRight = context.columns.create(Type.BOOLEAN);
@@ -85,7 +89,9 @@ record SetOperations(BindContext context) {
                 anyRight,
                 new Aggregation(AggregateCall.Function.MAX, all.fields().getLast()));
         List<Expression> conjuncts = isInRight ? List.of(anyRight, not(onlyRight)) : List.of(not(anyRight));
-        return new BoundRelation(new Filter(new Aggregate(all.relation(), fields, sides), conjuncts), fields);
+        WindowBuilder windows = new WindowBuilder(context.columns, _ -> false);
+List<ColumnReference> keys = keepsDuplicates ? concatenate(fields, List.of(windows.addRowNumber(new WindowBuilder.Keys(all.fields(), List.of())))) : fields;
+return new BoundRelation(new Filter(new Aggregate(windows.build(all.relation(), null), keys, sides), conjuncts), fields);
     }
 
     private BoundRelation tagSide(BoundRelation input, Literal isRight) {

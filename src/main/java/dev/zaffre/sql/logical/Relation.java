@@ -1,4 +1,6 @@
 package dev.zaffre.sql.logical;
+import dev.zaffre.plan.WindowCall;
+import java.util.stream.Stream;
 
 import static dev.zaffre.plan.Expressions.combineConjuncts;
 import static dev.zaffre.sql.logical.Relations.concatenate;
@@ -119,6 +121,26 @@ public sealed interface Relation {
         }
     }
 
+    /**
+     * The columns of {@code input}, and the results of window functions that share their partitions and their order.
+     *
+     * @param tieBreakers order the peers, so that each evaluation gives the same results
+     * @param rankLimit if present, no row beyond it is read, and the others' results do not depend on those rows
+     */
+    record Window(Relation input, List<ColumnReference> partitionKeys, List<OrderKey> order, List<OrderKey> tieBreakers, Map<ColumnReference, WindowCall> calls, @Nullable RankLimit rankLimit) implements Relation {
+        public Window withInput(Relation newInput) {
+            return new Window(newInput, partitionKeys, order, tieBreakers, calls, rankLimit);
+        }
+
+        /** Returns the order in which the functions read the rows. */
+        public List<OrderKey> listSortKeys() {
+            return Stream.of(OrderKey.listAscending(partitionKeys), order, tieBreakers).flatMap(List::stream).toList();
+        }
+    }
+
+    /** The rows of each partition up to {@code maxRank}; peers count once if {@code isDense}. */
+    record RankLimit(long maxRank, boolean isDense) {}
+
     /** UNION ALL; {@code inputColumns} holds, for each input, the source of each of {@code columns}. */
     record Union(List<Relation> inputs, List<ColumnReference> columns, List<List<ColumnReference>> inputColumns)
             implements Relation {}
@@ -133,7 +155,11 @@ public sealed interface Relation {
     }
 
     /** One column of a sort order. */
-    record OrderKey(ColumnReference column, boolean descending, boolean nullsFirst) {}
+    record OrderKey(ColumnReference column, boolean descending, boolean nullsFirst) {
+        public static List<OrderKey> listAscending(List<ColumnReference> columns) {
+            return columns.stream().map(column -> new OrderKey(column, false, false)).toList();
+        }
+    }
 
     /** The kinds of {@link JoinType}, and the outer joins that preserve the right side. */
     enum JoinKind {

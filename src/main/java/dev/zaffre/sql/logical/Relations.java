@@ -1,4 +1,6 @@
 package dev.zaffre.sql.logical;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.plan.Expressions.findColumns;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
@@ -94,6 +96,7 @@ public final class Relations {
             case Aggregate aggregate -> List.of(aggregate.input());
             case Expand expand -> List.of(expand.input());
             case Sort sort -> List.of(sort.input());
+case Window window -> List.of(window.input());
             case Join join -> List.of(join.left(), join.right());
             case Union union -> union.inputs();
         };
@@ -109,7 +112,8 @@ public final class Relations {
                 new Aggregate(mapper.apply(aggregate.input()), aggregate.keys(), aggregate.aggregations());
             case Expand expand -> new Expand(mapper.apply(expand.input()), expand.columns(), expand.projectionLists());
             case Sort sort -> new Sort(mapper.apply(sort.input()), sort.order(), sort.offset(), sort.limit());
-            case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
+            case Window window -> window.withInput(mapper.apply(window.input()));
+case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
             case Union union ->
                 new Union(union.inputs().stream().map(mapper).toList(), union.columns(), union.inputColumns());
         };
@@ -134,6 +138,7 @@ public final class Relations {
     public static boolean isRepeatable(Relation relation) {
         return !containsNode(relation, node -> switch (node) {
             case Sort sort -> sort.dropsRows();
+case Window _ -> true;
             case Scan scan -> scan.table().lookupKey() != null;
             case Aggregate aggregate ->
                 aggregate.aggregations().entrySet().stream()
@@ -148,14 +153,24 @@ public final class Relations {
         if (!sort.dropsRows()) {
             return sort;
         }
-        List<OrderKey> tieBreakers = columns.list(subtract(findIds(fields), findIds(listExpressions(sort)))).stream()
+        List<OrderKey> tieBreakers = listTieBreakers(sort.order(), fields, columns);
+        return new Sort(sort.input(), concatenate(sort.order(), tieBreakers), sort.offset(), sort.limit());
+    }
+
+    /** Returns {@code window} with an order that pairs the same results with the same {@code fields} in each evaluation. */
+    public static Window breakTies(Window window, List<ColumnReference> fields, ColumnRegistry columns) {
+        List<OrderKey> added = listTieBreakers(window.listSortKeys(), concatenate(fields, listExpressions(window)), columns);
+        return new Window(window.input(), window.partitionKeys(), window.order(), concatenate(window.tieBreakers(), added), window.calls(), window.rankLimit());
+    }
+
+    private static List<OrderKey> listTieBreakers(List<OrderKey> order, List<? extends Expression> fields, ColumnRegistry columns) {
+        BitSet orderedIds = findIds(order.stream().map(OrderKey::column).toList());
+        return OrderKey.listAscending(columns.list(subtract(findIds(fields), orderedIds)).stream()
                 .filter(column -> {
                     ColumnRegistry.Origin origin = columns.findOrigin(column);
                     return origin == null || origin.column().type() != null;
                 })
-                .map(column -> new OrderKey(column, false, false))
-                .toList();
-        return new Sort(sort.input(), concatenate(sort.order(), tieBreakers), sort.offset(), sort.limit());
+                .toList());
     }
 
     /** Returns the ids of the columns that {@code relation} offers. */
@@ -172,6 +187,7 @@ public final class Relations {
                         findIds(aggregate.aggregations().keySet()));
             case Expand expand -> findIds(expand.columns());
             case Sort sort -> findOutputs(sort.input());
+case Window window -> unite(findOutputs(window.input()), findIds(window.calls().keySet()));
             case Union union -> findIds(union.columns());
             case Join join -> {
                 BitSet outputs = findOutputs(join.left());
@@ -197,6 +213,7 @@ public final class Relations {
             case Expand expand ->
                 expand.projectionLists().stream().flatMap(List::stream).toList();
             case Sort sort -> sort.order().stream().map(OrderKey::column).toList();
+case Window window -> Stream.concat(window.listSortKeys().stream().map(OrderKey::column), window.calls().values().stream().flatMap(WindowCall::listColumns)).toList();
             case Union union ->
                 union.inputColumns().stream().flatMap(List::stream).toList();
         };

@@ -1,4 +1,5 @@
 package dev.zaffre.sql.logical;
+import dev.zaffre.sql.logical.Relation.Window;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,7 +45,8 @@ public record UniqueKeys(Catalog catalog) {
             case Values values -> values.rows().size() <= 1;
             case Filter filter -> isUnique(filter.input(), columns);
             case Extend extend -> isUnique(extend.input(), columns);
-            case Aggregate aggregate -> columns.containsAll(aggregate.keys());
+            case Window window -> isUnique(window.input(), columns);
+case Aggregate aggregate -> columns.containsAll(aggregate.keys());
             case Sort sort -> sort.limit() <= 1 || isUnique(sort.input(), columns);
             case Join join -> !join.kind().emitsRightColumns() && isUnique(join.left(), columns);
             case Expand _, Union _ -> false;

@@ -1,4 +1,6 @@
 package dev.zaffre.sql.optimizer;
+import dev.zaffre.sql.logical.Relation.RankLimit;
+import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Scalars.isCall;
 
@@ -135,7 +137,8 @@ public final class Estimator {
             case Values values -> values.rows().size();
             case Filter filter -> estimateRowCount(filter.input()) * estimateSelectivity(filter.conjuncts());
             case Extend extend -> estimateRowCount(extend.input());
-            case Expand expand ->
+            case Window window -> estimateWindow(window);
+case Expand expand ->
                 estimateRowCount(expand.input()) * expand.projectionLists().size();
             case Aggregate aggregate -> estimateGroupCount(aggregate.input(), aggregate.keys());
             case Sort sort -> Math.min(estimateRowCount(sort.input()), (double) sort.limit());
@@ -150,6 +153,12 @@ public final class Estimator {
                 yield join.kind().preservesRight() ? Math.max(rowCount, estimateRowCount(join.right())) : rowCount;
             }
         };
+    }
+
+    private double estimateWindow(Window window) {
+        double rowCount = estimateRowCount(window.input());
+        RankLimit limit = window.rankLimit();
+        return limit == null ? rowCount : Math.min(rowCount, (double) limit.maxRank() * estimateGroupCount(window.input(), window.partitionKeys()));
     }
 
     private double estimateScan(Scan scan) {

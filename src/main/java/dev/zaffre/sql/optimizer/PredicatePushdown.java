@@ -1,4 +1,11 @@
 package dev.zaffre.sql.optimizer;
+import dev.zaffre.sql.logical.Relation.RankLimit;
+import dev.zaffre.plan.Expression.Call;
+import java.util.Set;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.FALSE;
@@ -31,7 +38,9 @@ import java.util.Map;
 
 /** Moves each conjunct to the lowest node that can evaluate it, and simplifies the joins that it passes. */
 final class PredicatePushdown {
-    private final ColumnRegistry columns;
+    private static final Set<ScalarFunction> UPPER_BOUNDS = Set.of(ScalarFunction.EQUAL, ScalarFunction.LESS_THAN, ScalarFunction.LESS_THAN_OR_EQUAL);
+
+private final ColumnRegistry columns;
     private final ImpliedFilters impliedFilters;
 
     PredicatePushdown(ColumnRegistry columns, Estimator estimator) {
@@ -54,7 +63,8 @@ final class PredicatePushdown {
                         extend.assignments());
             case Sort sort when sort.limit() == 0 -> Relations.createEmpty(sort, columns);
             case Sort sort when !sort.dropsRows() -> Relations.mapInputs(sort, input -> push(input, conjuncts));
-            case Aggregate aggregate when !aggregate.keys().isEmpty() -> pushIntoAggregate(aggregate, conjuncts);
+            case Aggregate aggregate when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
+case Window window -> pushOnKeys(limitRanks(window, conjuncts), window.partitionKeys(), conjuncts);
             case Union union -> pushIntoUnion(union, conjuncts);
             case Join join -> pushIntoJoin(join, conjuncts);
             default -> stop(relation, conjuncts);
@@ -65,12 +75,32 @@ final class PredicatePushdown {
         return Relations.filter(Relations.mapInputs(relation, input -> push(input, List.of())), conjuncts);
     }
 
-    private Relation pushIntoAggregate(Aggregate aggregate, List<Expression> conjuncts) {
-        BitSet keyIds = Relations.findIds(aggregate.keys());
+    /** Returns {@code window} with the bound that one of {@code conjuncts} puts on a rank, if it only ranks. */
+    private static Window limitRanks(Window window, List<Expression> conjuncts) {
+        if (!window.calls().values().stream().allMatch(call -> call.function().isRanking())) {
+            return window;
+        }
+        for (Expression conjunct : conjuncts) {
+            ColumnReference column = Comparisons.findComparedColumn(conjunct);
+            WindowCall ranking = column == null ? null : window.calls().get(column);
+            if (ranking != null
+                    && conjunct instanceof Call comparison
+                    && UPPER_BOUNDS.contains(comparison.function())
+                    && ((Literal) comparison.arguments().getLast()).getValue() instanceof Long maxRank) {
+                RankLimit limit = new RankLimit(Math.max(1, maxRank), ranking.function() == WindowCall.Function.DENSE_RANK);
+                return new Window(window.input(), window.partitionKeys(), window.order(), window.tieBreakers(), window.calls(), limit);
+            }
+        }
+        return window;
+    }
+
+    /** Pushes into a relation that processes the rows of each value of {@code keys} separately. */
+    private Relation pushOnKeys(Relation relation, List<ColumnReference> keys, List<Expression> conjuncts) {
+        BitSet keyIds = Relations.findIds(keys);
         List<Expression> remaining = new ArrayList<>(conjuncts);
         List<Expression> onKeys =
                 Relations.extract(remaining, conjunct -> readsOnly(conjunct, keyIds) && !Scalars.canFail(conjunct));
-        return Relations.filter(Relations.mapInputs(aggregate, input -> push(input, onKeys)), remaining);
+        return Relations.filter(Relations.mapInputs(relation, input -> push(input, onKeys)), remaining);
     }
 
     private Relation pushIntoUnion(Union union, List<Expression> conjuncts) {

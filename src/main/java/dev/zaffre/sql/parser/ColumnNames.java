@@ -50,7 +50,9 @@ final class ColumnNames {
                 String operandName = deriveName(call.operand(0));
                 yield operandName.equals(ANONYMOUS) ? cast.target().name() : operandName;
             }
-            case Operation.Named named
+            case Operation.Aggregate aggregate -> aggregate.name();
+case Operation.Window window -> window.definition().name();
+case Operation.Named named
             when !OPERATOR_NAME.matcher(named.name()).matches() -> named.name().replace(" from", "");
             case null, default -> ANONYMOUS;
         };

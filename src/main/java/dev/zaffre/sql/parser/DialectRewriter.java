@@ -37,7 +37,8 @@ final class DialectRewriter {
     /** An open parenthesis or CASE. */
     private static final class Group {
         final String functionName;
-        boolean hasSeparator;
+        boolean hasWindowClause;
+boolean hasSeparator;
         boolean lacksFrom;
         int chainLength;
 
@@ -129,15 +130,14 @@ final class DialectRewriter {
         switch (token.text()) {
             case "(" -> {
                 boolean isSeparatedByIn = groups.getFirst().functionName.equals("position");
-                openGroup("", token);
-                emit("(", token);
+                openGroup(findGroupName(), token); emit("(", token);
                 if (peek(-2).is("in") && !isSeparatedByIn) {
                     rewriteLiteralList();
                 }
             }
             case ")" -> {
-                closeGroup(token);
-                emit(")", token);
+                boolean precedesSelectList = groups.getFirst().functionName.equals(Operation.DISTINCT_ON);
+closeGroup(token); emit(precedesSelectList ? ")," : ")", token);
             }
             case "::" -> emitCast(readTypeName(), token);
             case "!=" -> emit("<>", token);
@@ -149,6 +149,16 @@ final class DialectRewriter {
                         .createError(ErrorCode.UNSUPPORTED, "The symbol '" + token.text() + "' is not supported");
             default -> throw token.createSyntaxError();
         }
+    }
+
+    /** Returns the name of the group that the last token opens, if that has its own syntax. */
+    private String findGroupName() {
+        Token previous = peek(-2);
+        if (previous.is("over") || (previous.is("as") && groups.getFirst().hasWindowClause)) {
+            return "over";
+        }
+        boolean hasOwnSyntax = previous.text().equals(Operation.DISTINCT_ON) || previous.is("string_agg");
+        return hasOwnSyntax ? previous.text() : "";
     }
 
     /** Emits one placeholder for a list of literals, so that Calcite's work depends neither on their number nor on their values. */
@@ -173,11 +183,14 @@ final class DialectRewriter {
         if (!previous.is(".") && (rewriteSeparator(word) || rewriteLiteral(word) || rewriteFunction(word))) {
             return;
         }
-        if (!Keywords.isKeyword(previous, word, peek(0))) {
+        Group group = groups.getFirst();
+boolean isFrameKeyword = group.functionName.equals("over") && Keywords.isFrameKeyword(previous, word, peek(0));
+if (!isFrameKeyword && !Keywords.isKeyword(previous, word, peek(0))) {
             emitName(word.text(), word);
             return;
         }
         supplyFromClause(previous, word);
+group.hasWindowClause |= word.is("window");
         if (word.is("case")) {
             openGroup("", word);
         } else if (word.is("end")) {
@@ -186,10 +199,10 @@ final class DialectRewriter {
         emit(word.text(), word);
     }
 
-    /** Calcite accepts WHERE, GROUP BY and HAVING only after FROM. */
+    /** Calcite accepts WHERE and the later clauses of a SELECT only after FROM. */
     private void supplyFromClause(Token previous, Token keyword) {
         Group group = groups.getFirst();
-        if (group.lacksFrom && keyword.isAnyOf("where", "group", "having")) {
+        if (group.lacksFrom && keyword.isAnyOf("where", "group", "having", "window", "qualify") && !previous.is("within")) {
             emit("from (values (true))", keyword);
             group.lacksFrom = false;
         } else if (keyword.is("select") || (keyword.is("from") && !previous.is("distinct"))) {
@@ -210,7 +223,8 @@ final class DialectRewriter {
             }
             case "extract from", "substring from", "position in" -> emit(",", word);
             case "substring for" -> emit(group.hasSeparator ? "," : ", 1,", word);
-            case "trim from" -> emit(",", word);
+            case "string_agg order" -> emit(") within group (order", word);
+case "trim from" -> emit(",", word);
             default -> {
                 return false;
             }

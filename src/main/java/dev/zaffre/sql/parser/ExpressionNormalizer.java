@@ -1,4 +1,7 @@
 package dev.zaffre.sql.parser;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlSelect;
 
 import static java.util.Objects.requireNonNull;
 
@@ -30,15 +33,39 @@ final class ExpressionNormalizer {
 
     private final RewrittenSql source;
     private final ColumnNames columnNames;
+private final FunctionNames functionNames;
     private final UnaryOperator<SqlNode> queryNormalizer;
     private final Map<Operation, OpaqueFunction> constants = new HashMap<>();
-    private int depth;
+    private List<SqlNode> namedWindows = List.of();
+private int depth;
     private int nodeCount;
 
-    ExpressionNormalizer(RewrittenSql source, ColumnNames columnNames, UnaryOperator<SqlNode> queryNormalizer) {
+    ExpressionNormalizer(RewrittenSql source, ColumnNames columnNames, FunctionNames functionNames, UnaryOperator<SqlNode> queryNormalizer) {
+this.functionNames = functionNames;
         this.source = source;
         this.columnNames = columnNames;
         this.queryNormalizer = queryNormalizer;
+    }
+
+    /** Runs {@code step}, whose expressions see the WINDOW clause of {@code query} if that is a SELECT. */
+    <T> T withNamedWindows(SqlNode query, Supplier<T> step) {
+        List<SqlNode> enclosingWindows = namedWindows;
+        SqlNode body = query instanceof SqlWith with ? with.body : query;
+        namedWindows = body instanceof SqlSelect select ? select.getWindowList() : List.of();
+        T result = step.get();
+        namedWindows = enclosingWindows;
+        return result;
+    }
+
+    static String getName(SqlCall call) {
+        return call.getOperator().getName().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns whether a normalized {@code expression} has an operation of {@code kind} outside of its subqueries. */
+    static boolean containsOperation(SqlNode expression, Class<? extends Operation> kind) {
+        return expression instanceof SqlCall call
+                && !call.isA(SqlKind.QUERY)
+                && (kind.isInstance(Operation.find(call.getOperator())) || call.getOperandList().stream().anyMatch(operand -> containsOperation(operand, kind)));
     }
 
     /** Normalizes an expression in a position where Calcite requires a BOOLEAN. */
@@ -83,7 +110,7 @@ final class ExpressionNormalizer {
     }
 
     private SqlNode normalizeCall(SqlCall call) {
-        String name = call.getOperator().getName().toLowerCase(Locale.ROOT);
+        String name = getName(call);
         return switch (call.getKind()) {
             case AND, OR -> createCall(name, call, normalizeAll(flattenChain(call)));
             case ITEM -> {
@@ -100,10 +127,13 @@ final class ExpressionNormalizer {
                     throw source.getPosition(call)
                             .createError(ErrorCode.INVALID_SQL, "FILTER requires an aggregate function");
                 }
-                yield call.getOperator()
-                        .createCall(call.getParserPosition(), aggregate, normalizeCondition(call.operand(1)));
+                SqlNode condition = normalizeCondition(call.operand(1));
+WindowNormalizer.refuseWindows(condition, "FILTER", source);
+yield call.getOperator().createCall(call.getParserPosition(), aggregate, condition);
             }
-            case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
+            case OVER -> new WindowNormalizer(source, this, namedWindows).normalize(call);
+case WITHIN_GROUP -> normalizeAggregate(call.operand(0), call.<SqlNodeList>operand(1));
+case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
             case LITERAL_CHAIN -> throw source.getToken(call.operand(1)).createSyntaxError();
             case PLUS, MINUS, TIMES, DIVIDE, MOD ->
                 createArithmetic(
@@ -156,23 +186,43 @@ final class ExpressionNormalizer {
     }
 
     private SqlNode normalizeFunction(String name, SqlCall call) {
-        if (!Operation.AGGREGATE_NAMES.contains(name)) {
-            if (call.getFunctionQuantifier() != null) {
-                throw source.getPosition(call)
-                        .createError(ErrorCode.UNSUPPORTED, "The aggregate function " + name + " is not supported");
-            }
-            return createCall(name, call, normalizeAll(call.getOperandList()));
+        if (Operation.WINDOW_NAMES.contains(name)) {
+            throw source.getPosition(call).createError(ErrorCode.INVALID_SQL, "The function " + name + " requires OVER");
         }
-        boolean countsRows = name.equals("count")
+        if (Operation.AGGREGATE_NAMES.contains(name) || call.getFunctionQuantifier() != null) {
+            return normalizeAggregate(call, List.of());
+        }
+        if (call.getOperator() instanceof SqlUnresolvedFunction) {
+            functionNames.requireKnown(name, source.getPosition(call));
+        }
+        return createCall(name, call, normalizeAll(call.getOperandList()));
+    }
+
+    private SqlNode normalizeAggregate(SqlCall call, List<SqlNode> order) {
+        List<SqlNode> operands = new ArrayList<>(normalizeArguments(call));
+        if (!Operation.AGGREGATE_NAMES.contains(getName(call))) {
+            throw source.getPosition(call).createError(ErrorCode.INVALID_SQL, "The function " + getName(call) + " is not an aggregate");
+        }
+        operands.addAll(normalizeOrderKeys(order));
+        operands.forEach(operand -> WindowNormalizer.refuseWindows(operand, "an aggregate", source));
+        List<Direction> directions = order.stream().map(Direction::of).toList();
+        return new OpaqueAggregate(new Operation.Aggregate(getName(call), directions, RewrittenSql.getLineNumber(call)))
+                .createCall(call.getFunctionQuantifier(), call.getParserPosition(), operands);
+    }
+
+    /** Returns the arguments of an aggregate or window function; {@code count(*)} has none. */
+    List<SqlNode> normalizeArguments(SqlCall call) {
+        functionNames.requireKnown(getName(call), source.getPosition(call));
+        boolean countsRows = getName(call).equals("count")
                 && call.operandCount() == 1
                 && call.operand(0) instanceof SqlIdentifier identifier
                 && identifier.isStar()
                 && identifier.names.size() == 1;
-        return new OpaqueAggregate(new Operation.Named(name, RewrittenSql.getLineNumber(call)))
-                .createCall(
-                        call.getFunctionQuantifier(),
-                        call.getParserPosition(),
-                        countsRows ? List.<SqlNode>of() : normalizeAll(call.getOperandList()));
+        return countsRows ? List.of() : normalizeAll(call.getOperandList());
+    }
+
+    List<SqlNode> normalizeOrderKeys(List<SqlNode> order) {
+        return normalizeAll(order.stream().map(Direction::getKey).toList());
     }
 
     private SqlNode normalizeCase(SqlCase choice) {
@@ -213,7 +263,7 @@ final class ExpressionNormalizer {
                 .createCall(literal.getParserPosition());
     }
 
-    private List<SqlNode> normalizeAll(List<SqlNode> nodes) {
+    List<SqlNode> normalizeAll(List<SqlNode> nodes) {
         return nodes.stream().map(this::normalize).collect(Collectors.toCollection(ArrayList::new));
     }
 

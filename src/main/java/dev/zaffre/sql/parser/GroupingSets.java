@@ -110,7 +110,7 @@ final class GroupingSets {
         }
     }
 
-    private static int findIndex(List<SqlNode> candidates, SqlNode expression) {
+    static int findIndex(List<SqlNode> candidates, SqlNode expression) {
         return Iterables.indexOf(candidates, candidate -> expression.equalsDeep(candidate, Litmus.IGNORE));
     }
 

@@ -27,12 +27,18 @@ final class Keywords {
         }
         return switch (word.text()) {
             case "left", "right" -> !next.is("(");
-            case "by" -> previous.isAnyOf("group", "order");
+            case "by" -> previous.isAnyOf("group", "order", "partition");
+case "over" -> previous.isAnyOf(")", "nulls") && (next.is("(") || isUnreservedName(next));
+case "within" -> previous.is(")") && next.is("group");
+case "partition" -> next.is("by");
+case "window" -> endsOperand(previous) && isUnreservedName(next);
+case "qualify" -> endsOperand(previous) && (isUnreservedName(next) || next.isLiteral() || next.kind() == Token.Kind.PARAMETER || next.isAnyOf("(", "-", "not", "case", "true", "false"));
+case "ignore", "respect" -> previous.is(")") && next.is("nulls");
             case "values", "exists", "rollup", "cube" -> next.is("(");
             case "filter" -> previous.is(")") && next.is("(");
             case "grouping" -> next.is("sets");
             case "sets" -> previous.is("grouping");
-            case "nulls" -> next.isAnyOf("first", "last");
+            case "nulls" -> next.isAnyOf("first", "last") || previous.isAnyOf("ignore", "respect");
             case "first", "last", "next" -> previous.isAnyOf("nulls", "fetch");
             case "row", "rows" ->
                 ((previous.kind() == Token.Kind.NUMBER || previous.kind() == Token.Kind.PARAMETER)
@@ -44,27 +50,38 @@ final class Keywords {
         };
     }
 
-    private static @Nullable String findUnsupportedFeature(Token previous, Token word, Token next) {
-        boolean afterCall = previous.is(")");
+    /** Returns whether {@code word}, directly inside the parentheses of a window, is a keyword of its frame. */
+    static boolean isFrameKeyword(Token previous, Token word, Token next) {
         return switch (word.text()) {
-            case "over" -> afterCall && (next.is("(") || next.isName()) ? "Window functions are" : null;
-            case "within" -> afterCall && next.is("group") ? "WITHIN GROUP is" : null;
-            case "recursive" -> previous.is("with") ? "WITH RECURSIVE is" : null;
-            case "on" -> previous.is("distinct") ? "DISTINCT ON is" : null;
+            case "rows", "range" -> next.isAnyOf("between", "unbounded", "current", "interval", "(") || next.isLiteral() || next.kind() == Token.Kind.PARAMETER;
+            case "unbounded" -> next.isAnyOf("preceding", "following");
+            case "preceding", "following" -> endsOperand(previous);
+            case "current" -> next.is("row");
+            case "row" -> previous.is("current");
+            default -> false;
+        };
+    }
+
+    private static boolean isUnreservedName(Token token) {
+        return token.kind() == Token.Kind.QUOTED_NAME || (token.kind() == Token.Kind.WORD && !RESERVED.contains(token.text()) && !token.is("by"));
+    }
+
+    private static boolean endsOperand(Token token) {
+        return isUnreservedName(token) || token.isLiteral() || token.kind() == Token.Kind.PARAMETER || token.isAnyOf(")", "end", "null", "true", "false", "asc", "desc");
+    }
+
+    private static @Nullable String findUnsupportedFeature(Token previous, Token word, Token next) {
+        return switch (word.text()) {
+case "recursive" -> previous.is("with") ? "WITH RECURSIVE is" : null;
+            case "groups" -> next.isAnyOf("unbounded", "current") || next.kind() == Token.Kind.NUMBER || (next.is("between") && endsOperand(previous)) ? "GROUPS frames are" : null;
+case "exclude" -> previous.isAnyOf("preceding", "following", "row") ? "EXCLUDE in a frame is" : null;
             case "similar" -> next.is("to") ? "SIMILAR TO is" : null;
             case "ties" -> previous.is("with") && !next.is("as") ? "FETCH WITH TIES is" : null;
             case "zone" -> previous.is("time") ? "Time zones are" : null;
             case "lateral", "tablesample", "collate", "array", "into" ->
                 word.text().toUpperCase(Locale.ROOT) + " is";
-            case "string_agg",
-                    "array_agg",
-                    "median",
-                    "mode",
-                    "percentile_cont",
-                    "percentile_disc",
-                    "corr",
-                    "approx_count_distinct" -> next.is("(") ? "The aggregate function " + word.text() + " is" : null;
-            default -> null;
+            case "array_agg" -> next.is("(") ? "Arrays are" : null;
+default -> null;
         };
     }
 }

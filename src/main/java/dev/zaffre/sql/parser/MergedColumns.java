@@ -74,7 +74,10 @@ final class MergedColumns {
         if (select.getHaving() != null) {
             select.setHaving(resolve(select.getHaving(), columns));
         }
-        if (select.getOrderList() != null) {
+        if (select.getQualify() != null) {
+select.setQualify(resolve(select.getQualify(), columns));
+}
+if (select.getOrderList() != null) {
             select.setOrderBy(QueryNormalizer.mapList(
                     select.getOrderList(),
                     key -> NameValidator.mapInputOrderKey(key, select, input -> resolve(input, columns))));

@@ -1,4 +1,6 @@
 package dev.zaffre.sql.parser;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlLiteral;
 
 import static java.util.Objects.requireNonNull;
 
@@ -55,7 +57,6 @@ final class NameValidator extends SqlValidatorImpl {
     };
 
     private static final int MAX_COLUMN_COUNT = 2_048;
-    private static final Set<SqlKind> DIRECTIONS = Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST);
     private static final Config CONFIG = Config.DEFAULT
             .withConformance(CONFORMANCE)
             .withIdentifierExpansion(true)
@@ -75,6 +76,8 @@ final class NameValidator extends SqlValidatorImpl {
     protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
         MergedColumns.rewrite(select, this, source, columnNames);
         expandStars(select);
+expandGroupByAll(select);
+new WindowFilters(select, this, source).moveIntoCondition();
         super.validateSelect(select, targetRowType);
     }
 
@@ -117,6 +120,25 @@ final class NameValidator extends SqlValidatorImpl {
             select.setGroupBy(QueryNormalizer.mapList(keys, key -> resolveNames(key, select)));
         }
         super.validateGroupClause(select);
+if (select.getGroup() != null) {
+ select.getGroup().forEach(key -> WindowNormalizer.refuseWindows(key, "GROUP BY", source));
+}
+}
+
+/** Replaces GROUP BY ALL with the ordinals of the select items that read a column, and have no aggregate or window. */
+private static void expandGroupByAll(SqlSelect select) {
+ SqlNodeList keys = select.getGroup();
+ if (keys == null || keys.isEmpty() || !OpaqueFunction.hasName(keys.getFirst(), Operation.GROUP_BY_ALL)) {
+   return;
+ }
+ keys.clear();
+ SqlNodeList items = select.getSelectList();
+ for (int index = 0; index < items.size(); index++) {
+   SqlNode value = SqlUtil.stripAs(items.get(index));
+   if (listNamesAndSubqueries(value).findAny().isPresent() && !ExpressionNormalizer.containsOperation(value, Operation.Aggregate.class) && !ExpressionNormalizer.containsOperation(value, Operation.Window.class)) {
+     keys.add(SqlLiteral.createExactNumeric(String.valueOf(index + 1), value.getParserPosition()));
+   }
+ }
     }
 
     @Override
@@ -152,7 +174,7 @@ final class NameValidator extends SqlValidatorImpl {
         SqlNodeList keys = select.getOrderList();
         if (keys != null) {
             for (SqlNode key : keys) {
-                if (stripDirection(key) instanceof SqlIdentifier name && name.isSimple()) {
+                if (Direction.getKey(key) instanceof SqlIdentifier name && name.isSimple()) {
                     refuseAmbiguousAlias(name, select);
                 }
             }
@@ -162,13 +184,9 @@ final class NameValidator extends SqlValidatorImpl {
         super.validateOrderList(select);
     }
 
-    private static SqlNode stripDirection(SqlNode key) {
-        return key instanceof SqlCall direction && key.isA(DIRECTIONS) ? stripDirection(direction.operand(0)) : key;
-    }
-
     /** Applies {@code mapper} to the expression of an ORDER BY item, unless that is the name of an output column. */
     static SqlNode mapInputOrderKey(SqlNode key, SqlSelect select, UnaryOperator<SqlNode> mapper) {
-        if (key instanceof SqlCall direction && key.isA(DIRECTIONS)) {
+        if (key instanceof SqlCall direction && key.isA(Direction.KINDS)) {
             return direction
                     .getOperator()
                     .createCall(key.getParserPosition(), mapInputOrderKey(direction.operand(0), select, mapper));
@@ -210,7 +228,7 @@ final class NameValidator extends SqlValidatorImpl {
     }
 
     /** Qualifies the input columns in {@code expression}, and replaces other names with the select items they denote. */
-    private SqlNode resolveNames(SqlNode expression, SqlSelect select) {
+    SqlNode resolveNames(SqlNode expression, SqlSelect select) {
         SelectScope scope = requireNonNull(getRawSelectScope(select));
         return mapNames(expression, name -> {
             List<SqlNode> items =
@@ -222,6 +240,22 @@ final class NameValidator extends SqlValidatorImpl {
             refuseAmbiguousAlias(name, select);
             return expand(items.getFirst(), scope);
         });
+    }
+
+    /** Returns the expression that a key of ORDER BY or DISTINCT ON denotes, with qualified names. */
+    SqlNode resolveOrderKey(SqlNode key, SqlSelect select) {
+        SqlNode value = key;
+        if (key instanceof SqlNumericLiteral ordinal) {
+            int index = ordinal.intValue(true) - 1;
+            if (index < 0 || index >= select.getSelectList().size()) {
+                throw source.getPosition(key).createError(ErrorCode.INVALID_SQL, "Ordinal out of range");
+            }
+            value = SqlUtil.stripAs(select.getSelectList().get(index));
+        } else if (key instanceof SqlIdentifier name && name.isSimple()) {
+            refuseAmbiguousAlias(name, select);
+            value = listAliasedItems(name, select).stream().findFirst().orElse(key);
+        }
+        return resolveNames(value, select);
     }
 
     /** Keeps Calcite from requiring that the columns of enclosing queries be grouped. */

@@ -13,11 +13,11 @@ import org.apache.calcite.util.Optionality;
 /** An aggregate function that Calcite only knows to be one. See {@link OpaqueFunction}. */
 final class OpaqueAggregate extends SqlAggFunction {
 
-    private final Operation.Named operation;
+    private final Operation.Aggregate operation;
 
-    OpaqueAggregate(Operation.Named operation) {
+    OpaqueAggregate(Operation.Aggregate operation) {
         super(
-                operation.name(),
+                operation.name() + operation.directions(),
                 null,
                 SqlKind.OTHER_FUNCTION,
                 binding -> OpaqueFunction.createValueType(binding.getTypeFactory()),

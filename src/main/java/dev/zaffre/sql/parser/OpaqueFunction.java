@@ -42,7 +42,11 @@ final class OpaqueFunction extends SqlFunction {
                 .createCall(original.getParserPosition(), operands);
     }
 
-    /** Returns the type that Calcite sees for every column and every value. */
+    static boolean hasName(SqlNode node, String name) {
+ return node instanceof SqlCall call && call.getOperator().getName().equals(name);
+}
+
+/** Returns the type that Calcite sees for every column and every value. */
     static RelDataType createValueType(RelDataTypeFactory typeFactory) {
         return typeFactory.createTypeWithNullability(typeFactory.createSqlType(SqlTypeName.ANY), true);
     }
@@ -55,7 +59,7 @@ final class OpaqueFunction extends SqlFunction {
     }
 
     private static RelDataType createType(RelDataTypeFactory typeFactory, String name) {
-        return name.equals(Operation.CONDITION)
+        return name.equals(Operation.CONDITION) || name.equals(Operation.WINDOW_FILTERS)
                 ? typeFactory.createSqlType(SqlTypeName.BOOLEAN)
                 : createValueType(typeFactory);
     }

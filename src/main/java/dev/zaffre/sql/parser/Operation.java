@@ -20,9 +20,29 @@ public sealed interface Operation {
     /** The name of the identity function around a group key that would otherwise equal another. */
     String KEY_COPY = "?copy";
 
-    Set<String> AGGREGATE_NAMES = Set.of(("count sum min max avg any_value bool_and bool_or every grouping"
-                    + " stddev stddev_samp stddev_pop variance var_samp var_pop")
+    /** The name of a function that only groups operands of a {@link Window}. */
+    String LIST = "?list";
+
+    /**
+     * The name of a condition of WHERE or HAVING that carries QUALIFY and DISTINCT ON. Its first operand is the original
+     * condition; the others apply one after the other, once the windows of the select list have been evaluated.
+     */
+    String WINDOW_FILTERS = "?window filters";
+
+    /** The name of a first select item that holds the keys of DISTINCT ON. */
+    String DISTINCT_ON = "?distinct on";
+
+    /** The name of the group key that stands for GROUP BY ALL. */
+    String GROUP_BY_ALL = "?all";
+
+    Set<String> AGGREGATE_NAMES = Set.of(("count sum min max avg any_value arbitrary bool_and bool_or every grouping count_if"
+                    + " stddev stddev_samp stddev_pop variance var_samp var_pop corr covar_samp covar_pop regr_slope regr_intercept"
+                    + " approx_distinct approx_count_distinct median percentile_cont percentile_disc quantile_cont quantile_disc"
+                    + " approx_percentile mode string_agg listagg min_by max_by")
             .split(" "));
+
+    /** The functions that require OVER. */
+    Set<String> WINDOW_NAMES = Set.of("row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value".split(" "));
 
     /** A literal whose value is in the token at {@code lineNumber}. */
     record Placeholder(int lineNumber) implements Operation {}
@@ -30,8 +50,14 @@ public sealed interface Operation {
     /** Any other literal. NULL has the type VARCHAR until its context gives it another. */
     record Constant(Literal literal) implements Operation {}
 
-    /** An operator, function or aggregate, by its lower-case name, such as {@code +}, {@code not like} or {@code sum}. */
+    /** An operator or function, by its lower-case name, such as {@code +}, {@code not like} or {@code abs}. */
     record Named(String name, int lineNumber) implements Operation {}
+
+    /** An aggregate. Its last operands are the keys of its WITHIN GROUP clause, one for each of {@code directions}. */
+    record Aggregate(String name, List<Direction> directions, int lineNumber) implements Operation {}
+
+    /** A window function. Its operands are five {@link #LIST}s: arguments, FILTER, partition keys, order keys, frame offsets. */
+    record Window(WindowDefinition definition, int lineNumber) implements Operation {}
 
     /** A cast of the only operand. */
     record Cast(TypeName target, int lineNumber) implements Operation {}

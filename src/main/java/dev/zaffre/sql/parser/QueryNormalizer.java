@@ -1,4 +1,6 @@
 package dev.zaffre.sql.parser;
+import java.util.ArrayList;
+import java.util.List;
 
 import dev.zaffre.common.ErrorCode;
 import java.math.BigDecimal;
@@ -27,27 +29,30 @@ final class QueryNormalizer {
     private static final int MAX_GROUPING_SET_COUNT = 256;
     private static final int MAX_WITH_QUERY_COUNT = 128;
 
+/** The operand of a SELECT that holds its WINDOW clause. */
+private static final int WINDOW_CLAUSE_INDEX = 6;
+
     private final RewrittenSql source;
     private final ColumnNames columnNames;
     private final ExpressionNormalizer expressions;
     private int withQueryCount;
 
-    QueryNormalizer(RewrittenSql source, ColumnNames columnNames) {
+    QueryNormalizer(RewrittenSql source, ColumnNames columnNames, FunctionNames functionNames) {
         this.source = source;
         this.columnNames = columnNames;
-        this.expressions = new ExpressionNormalizer(source, columnNames, this::normalize);
+        this.expressions = new ExpressionNormalizer(source, columnNames, functionNames, this::normalize);
     }
 
     /** Normalizes a query or an item of FROM. */
     SqlNode normalize(SqlNode node) {
         return expressions.descend(node, () -> switch (node) {
             case SqlIdentifier table -> table;
-            case SqlSelect select -> normalizeSelect(select);
+            case SqlSelect select -> expressions.withNamedWindows(select, () -> normalizeSelect(select));
             case SqlOrderBy sort ->
                 new SqlOrderBy(
                         sort.getParserPosition(),
                         normalize(sort.query instanceof SqlOrderBy inner ? selectAll(inner) : sort.query),
-                        mapList(sort.orderList, this::normalizeKey),
+                        expressions.withNamedWindows(sort.query, () -> mapList(sort.orderList, this::normalizeKey)),
                         checkRowCount(sort.offset),
                         checkRowCount(sort.fetch));
             case SqlWith with -> {
@@ -98,14 +103,26 @@ final class QueryNormalizer {
     private SqlNode normalizeSelect(SqlSelect select) {
         SqlSelect copy = SqlNode.clone(select);
         Set<String> aliases = new HashSet<>();
-        copy.setSelectList(mapList(select.getSelectList(), item -> normalizeSelectItem(item, aliases)));
+        SqlNodeList items = mapList(select.getSelectList(), UnaryOperator.identity());
+        List<SqlNode> windowFilters = new ArrayList<>();
+        if (select.getQualify() != null) {
+            windowFilters.add(expressions.normalizeCondition(select.getQualify()));
+        }
+        if (items.getFirst() instanceof SqlCall keys && OpaqueFunction.hasName(keys, Operation.DISTINCT_ON)) {
+            windowFilters.add(OpaqueFunction.createCall(Operation.DISTINCT_ON, items.removeFirst(), keys.getOperandList().stream().map(this::normalizeKey).toList()));
+        }
+        copy.setQualify(windowFilters.isEmpty() ? null : OpaqueFunction.createCall(Operation.LIST, select, windowFilters));
+        copy.setOperand(WINDOW_CLAUSE_INDEX, new SqlNodeList(select.getParserPosition()));
+        copy.setSelectList(mapList(items, item -> normalizeSelectItem(item, aliases)));
         if (select.getFrom() != null) {
             copy.setFrom(normalize(select.getFrom()));
         }
         if (select.getWhere() != null) {
             copy.setWhere(expressions.normalizeCondition(select.getWhere()));
         }
-        if (select.getGroup() != null) {
+        if (select.getGroup() != null && select.getGroup().size() == 1 && OpaqueFunction.hasName(select.getGroup().getFirst(), Operation.GROUP_BY_ALL)) {
+            copy.setGroupBy(SqlNodeList.of(OpaqueFunction.createCall(Operation.GROUP_BY_ALL, select.getGroup(), List.of())));
+        } else if (select.getGroup() != null) {
             checkLimit(
                     select.getGroup(),
                     GroupingSets.countSets(select.getGroup()),

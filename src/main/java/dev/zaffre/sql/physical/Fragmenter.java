@@ -1,4 +1,5 @@
 package dev.zaffre.sql.physical;
+import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
@@ -51,7 +52,7 @@ public final class Fragmenter {
     final PlanBuilder builder;
     final Options options;
 
-    /** Whether an aggregation or a top-N reads all rows of the relation that is being planned, in any order. */
+    /** Whether an aggregation, a window or a top-N reads all rows of the relation that is being planned, in any order. */
     boolean hasReducingConsumer;
 
     public Fragmenter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, Options options) {
@@ -95,7 +96,7 @@ public final class Fragmenter {
         boolean hadReducingConsumer = hasReducingConsumer;
         hasReducingConsumer = relation instanceof Sort sort
                 ? !sort.order().isEmpty() && sort.getEnd() <= MAX_ROOT_ROW_COUNT
-                : hadReducingConsumer || relation instanceof Aggregate;
+                : hadReducingConsumer || relation instanceof Aggregate || relation instanceof Window;
         RowStream rows = planNode(relation, required);
         hasReducingConsumer = hadReducingConsumer;
         return rows;
@@ -113,7 +114,8 @@ public final class Fragmenter {
             case Union union -> planUnion(union, required);
             case Aggregate aggregate -> planAggregate(aggregate, required, aggregate.keys());
             case Sort sort -> new SortPlanner(this, options.sortStrategy(), sort).plan(required);
-            case Join join -> new JoinPlanner(this, join, required).plan();
+            case Window window -> new WindowPlanner(this, window).plan(required);
+case Join join -> new JoinPlanner(this, join, required).plan();
         };
     }
 
@@ -192,8 +194,7 @@ public final class Fragmenter {
         Aggregate aggregate = new Aggregate(original.input(), keys, aggregations);
         double groupCount = estimator.estimateRowCount(original);
         RowStream input = planGroupedInput(aggregate, groupCount).withOrdered(false);
-        boolean isPartitioned = !input.partitionKeys().isEmpty() && keys.containsAll(input.partitionKeys());
-        if (!input.hasOneTask() && !isPartitioned) {
+        if (!input.colocates(keys)) {
             return planDistributedAggregate(input, aggregate, groupCount, partitionKeys)
                     .select(required);
         }

@@ -1,4 +1,8 @@
 package dev.zaffre.sql.physical;
+import dev.zaffre.plan.SortKey;
+import java.util.Collections;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.OrderKey;
 
 import static dev.zaffre.plan.Expressions.combineConjuncts;
 
@@ -21,21 +25,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout the column at each position of the rows
  * @param partitionKeys columns whose equal values are in one task; empty if there are none
+ * @param taskOrder the order of the rows of each task; empty if it is unknown
  * @param ordered whether the order of the rows matters
  */
 record RowStream(
-        List<Chain> chains, List<ColumnReference> layout, List<ColumnReference> partitionKeys, boolean ordered) {
+        List<Chain> chains, List<ColumnReference> layout, List<ColumnReference> partitionKeys, List<OrderKey> taskOrder, boolean ordered) {
     /** One unfinished fragment. The placement ROOT is tentative: it becomes SINGLE unless the fragment emits the result. */
     record Chain(PlanNode node, Placement placement, double inputRowCount) {}
 
     static RowStream start(PlanNode source, Placement placement, double rowCount, List<ColumnReference> layout) {
-        return new RowStream(List.of(new Chain(source, placement, rowCount)), layout, List.of(), false);
+        return new RowStream(List.of(new Chain(source, placement, rowCount)), layout, List.of(), List.of(), false);
     }
 
     /** Returns the UNION ALL of {@code streams}, which have the column types of {@code layout}. */
     static RowStream unite(List<RowStream> streams, List<ColumnReference> layout) {
         return new RowStream(
-                streams.stream().flatMap(stream -> stream.chains.stream()).toList(), layout, List.of(), false);
+                streams.stream().flatMap(stream -> stream.chains.stream()).toList(), layout, List.of(), List.of(), false);
     }
 
     /** Rewrites {@code expression} from column ids to the positions in {@code layout}. */
@@ -74,22 +79,42 @@ record RowStream(
         return isPlaced(Placement.ROOT) || isPlaced(Placement.SINGLE);
     }
 
+    /** Returns whether the rows with equal {@code keys} are in one task. */
+    boolean colocates(List<ColumnReference> keys) {
+        return hasOneTask() || (!partitionKeys.isEmpty() && keys.containsAll(partitionKeys));
+    }
+
+    List<SortKey> toSortKeys(List<OrderKey> order) {
+        return order.stream().map(key -> new SortKey(findPosition(key.column(), layout), key.descending(), key.nullsFirst())).toList();
+    }
+
+    /** Brings the rows of each task into {@code order}, unless they are in it. */
+    RowStream sortTasks(List<OrderKey> order) {
+        if (Collections.indexOfSubList(taskOrder, order) == 0) {
+            return this;
+        }
+        return append(node -> new PlanNode.Sort(node, toSortKeys(order), Relation.UNLIMITED), layout).withTaskOrder(order);
+    }
+
+    RowStream withTaskOrder(List<OrderKey> order) {
+        return new RowStream(chains, layout, partitionKeys, order, ordered);
+    }
+
+    /** Adds a step that may change the order of the rows. */
     RowStream append(UnaryOperator<PlanNode> step, List<ColumnReference> newLayout) {
         return new RowStream(
                 chains.stream()
                         .map(chain -> new Chain(step.apply(chain.node), chain.placement, chain.inputRowCount))
                         .toList(),
-                newLayout,
-                partitionKeys,
-                ordered);
+                newLayout, partitionKeys, List.of(), ordered);
     }
 
     RowStream withPartitionKeys(List<ColumnReference> keys) {
-        return new RowStream(chains, layout, keys, ordered);
+        return new RowStream(chains, layout, keys, taskOrder, ordered);
     }
 
     RowStream withOrdered(boolean isOrdered) {
-        return new RowStream(chains, layout, partitionKeys, isOrdered);
+        return new RowStream(chains, layout, partitionKeys, taskOrder, isOrdered);
     }
 
     /** Moves a chain that would run on the coordinator to a worker. */
@@ -100,9 +125,7 @@ record RowStream(
                                 ? new Chain(chain.node, Placement.SINGLE, chain.inputRowCount)
                                 : chain)
                         .toList(),
-                layout,
-                partitionKeys,
-                ordered);
+                layout, partitionKeys, taskOrder, ordered);
     }
 
     /** Returns exactly {@code columns}, in that order. */
@@ -117,7 +140,7 @@ record RowStream(
         List<Expression> projections = columns.stream()
                 .map(column -> toPositions(assignments.getOrDefault(column, column), layout))
                 .toList();
-        return append(input -> fuse(new PlanNode.Project(input, filter, projections)), columns);
+        return append(input -> fuse(new PlanNode.Project(input, filter, projections)), columns).withTaskOrder(taskOrder);
     }
 
     /** Merges {@code project} into the step before it, where that repeats no computation. */

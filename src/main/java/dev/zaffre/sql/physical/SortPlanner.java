@@ -46,11 +46,8 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
     private RowStream planOrder(RowStream input, List<ColumnReference> required, double rowCount) {
         PlanBuilder builder = fragmenter.builder;
         List<ColumnReference> layout = input.layout();
-        List<SortKey> order = sort.order().stream()
-                .map(key ->
-                        new SortKey(RowStream.findPosition(key.column(), layout), key.descending(), key.nullsFirst()))
-                .toList();
-        UnaryOperator<PlanNode> sortStep = node -> new PlanNode.Sort(node, order, sort.getEnd());
+        List<SortKey> order = input.toSortKeys(sort.order());
+UnaryOperator<PlanNode> sortStep = node -> new PlanNode.Sort(node, order, sort.getEnd());
         if (input.hasOneTask()) {
             return (rowCount > Fragmenter.MAX_ROOT_ROW_COUNT ? input.moveToWorkers() : input).append(sortStep, layout);
         }

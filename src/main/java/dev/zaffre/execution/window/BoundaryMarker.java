@@ -1,0 +1,67 @@
+package dev.zaffre.execution.window;
+import dev.zaffre.execution.sort.RowOrder;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.memory.Buffer;
+import java.util.ArrayList;
+import dev.zaffre.plan.SortKey;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.ScratchVector;
+import java.util.List;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.plan.PlanNode;
+
+/** Adds a column to sorted rows that tells where partitions and groups of peers start. */
+final class BoundaryMarker {
+    /** The bit of a row that differs from the previous one in any key. */
+    static final long STARTS_PEERS = 1;
+
+    /** The bit of a row that differs from the previous one in a partition key. */
+    static final long STARTS_PARTITION = 2;
+
+    private final List<SortKey> partitionKeys;
+    private final List<SortKey> order;
+    private final ScratchVector scratch;
+
+    BoundaryMarker(PlanNode.Window node, MemoryContext memory) {
+        partitionKeys = SortKey.listAscending(node.partitionKeys());
+        order = node.order();
+        scratch = new ScratchVector(Type.BIGINT, memory);
+    }
+
+    /** Returns {@code batch}, which follows {@code earlierRows}, with the bits of each row as its last column. */
+    Batch markBoundaries(Batch batch, Batch earlierRows) {
+        Buffer marks = scratch.prepareValues(batch.rowCount());
+        marks.slice(0, (long) Long.BYTES * batch.rowCount()).fill((byte) 0);
+        order.forEach(key -> markChanges(key, batch, earlierRows, STARTS_PEERS, marks));
+        partitionKeys.forEach(key -> markChanges(key, batch, earlierRows, STARTS_PEERS | STARTS_PARTITION, marks));
+        List<Vector> columns = new ArrayList<>(batch.columns());
+        columns.add(new Vector(Type.BIGINT, marks, null, null));
+        return new Batch(batch.rowCount(), columns);
+    }
+
+    /** Returns the last of {@code markedRows} that is in another partition than its predecessor, or -1. */
+    static int findLastPartitionStart(Batch markedRows) {
+        Vector marks = markedRows.columns().getLast();
+        int row = markedRows.rowCount() - 1;
+        while (row >= 0 && (marks.getLong(row) & STARTS_PARTITION) == 0) {
+            row--;
+        }
+        return row;
+    }
+
+    private static void markChanges(SortKey key, Batch batch, Batch earlierRows, long bits, Buffer marks) {
+        Vector column = batch.getColumn(key.columnIndex());
+        int previousRow = earlierRows.rowCount() - 1;
+        if (previousRow >= 0 && RowOrder.compareKeys(key, earlierRows.getColumn(key.columnIndex()), previousRow, column, 0) != 0) {
+            marks.setLong(0, bits);
+        }
+        boolean comparesWords = column.getLayout() == Layout.LONG && column.nulls() == null;
+        for (int row = 1; row < batch.rowCount(); row++) {
+            if (comparesWords ? column.getLong(row - 1) != column.getLong(row) : RowOrder.compareKeys(key, column, row - 1, column, row) != 0) {
+                marks.setLong(row, bits);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.zaffre.execution.window;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.common.ErrorCode;
+
+/** Evaluates {@link WindowCall.Function#CONCATENATE}. */
+record Concatenation(WindowCall call, ResultColumn results) implements WindowFunction {
+    private static final int MAX_LENGTH = 16 << 20;
+
+    @Override
+    public Vector evaluate(WindowSlice slice, RowRanges frames) {
+        results.reset(slice.count());
+        Vector strings = slice.getColumn(call.argument());
+        RowRanges partitions = slice.partitions();
+        for (int index = 0; index < slice.count(); index++) {
+            if (partitions.starts[index] == slice.firstRow() + index) {
+                concatenateRows(strings, partitions.starts[index], partitions.ends[index], index);
+            }
+        }
+        return results.build();
+    }
+
+    private void concatenateRows(Vector strings, int start, int end, int resultIndex) {
+        long length = 0;
+        boolean hasValue = false;
+        for (int row = start; row < end; row++) {
+            if (!strings.isNull(row)) {
+                length += strings.getStringLength(row);
+                hasValue = true;
+            }
+        }
+        if (length > MAX_LENGTH) {
+            throw new ZaffreException(ErrorCode.MEMORY_LIMIT_EXCEEDED, "The result of string_agg has " + length + " bytes; the maximum is " + MAX_LENGTH);
+        }
+        if (!hasValue) {
+            return;
+        }
+        long address = results.allocateString(resultIndex, (int) length);
+        for (int row = start; row < end; row++) {
+            if (!strings.isNull(row)) {
+                Strings.copy(strings.getStringAddress(row), address, strings.getStringLength(row));
+                address += strings.getStringLength(row);
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.zaffre.execution.window;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.columnar.Vector;
+
+/** The functions whose result follows from the indexes of a row, its peers and its frame. */
+final class PositionFunction implements WindowFunction {
+    private final WindowCall call;
+    private final ResultColumn results;
+    private long denseRank;
+
+    PositionFunction(WindowCall call, ResultColumn results) {
+        this.call = call;
+        this.results = results;
+    }
+
+    @Override
+    public Vector evaluate(WindowSlice slice, RowRanges frames) {
+        results.reset(slice.count());
+        if (call.argument() == null) {
+            countRows(slice, frames);
+        } else {
+            selectValues(slice, frames);
+        }
+        return results.build();
+    }
+
+    private void countRows(WindowSlice slice, RowRanges frames) {
+        int[] partitionStarts = slice.partitions().starts;
+        int[] peerStarts = slice.peers().starts;
+        for (int index = 0; index < slice.count(); index++) {
+            int row = slice.firstRow() + index;
+            long result = switch (call.function()) {
+                case ROW_NUMBER -> row + 1L - partitionStarts[index];
+                case RANK -> peerStarts[index] + 1L - partitionStarts[index];
+                case DENSE_RANK -> {
+                    denseRank = row == partitionStarts[index] ? 1 : denseRank + (row == peerStarts[index] ? 1 : 0);
+                    yield denseRank;
+                }
+                default -> (long) frames.ends[index] - frames.starts[index];
+            };
+            results.setWord(index, result);
+        }
+    }
+
+    private void selectValues(WindowSlice slice, RowRanges frames) {
+        Vector argument = slice.getColumn(call.argument());
+        boolean selectsLast = call.function() == WindowCall.Function.LAST_VALUE;
+        for (int index = 0; index < slice.count(); index++) {
+            if (call.rowIndex() < frames.ends[index] - frames.starts[index]) {
+                results.copyValue(index, argument, selectsLast ? frames.ends[index] - 1 : frames.starts[index] + (int) call.rowIndex());
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.zaffre.execution.window;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.NativeMemory;
+
+/**
+ * Aggregates frames in constant amortized time, as a queue of two stacks. A frame is the rows before {@link #splitRow},
+ * whose suffixes have stored states, and those from it on, which have one running state. No value is ever subtracted, so a
+ * large or infinite DOUBLE has no effect once it has left the frame.
+ */
+final class SlidingAggregate implements WindowFunction {
+    private static final long STATE_SIZE = FrameAccumulator.STATE_SIZE;
+
+    private final WindowCall call;
+    private final FrameAccumulator accumulator;
+    private final ResultColumn results;
+    private final SpillableMemory memory;
+
+    /** The address of the state of the rows from {@link #splitRow} to {@link #endRow}. */
+    private final long runningState;
+
+    private final long mergedState;
+
+    /** The state at index {@code n} is that of the last {@code n} rows before {@link #splitRow}. */
+    private Buffer suffixStates = Buffer.EMPTY;
+
+    private int splitRow;
+    private int endRow;
+
+    SlidingAggregate(WindowCall call, ResultColumn results, SpillableMemory memory) {
+        this.call = call;
+        this.results = results;
+        this.memory = memory;
+        accumulator = FrameAccumulator.create(call);
+        runningState = memory.allocate(2 * STATE_SIZE).address();
+        mergedState = runningState + STATE_SIZE;
+    }
+
+    @Override
+    public Vector evaluate(WindowSlice slice, RowRanges frames) {
+        results.reset(slice.count());
+        Vector argument = slice.getColumn(call.argument());
+        if (slice.firstRow() == 0) {
+            restartAt(0);
+        }
+        for (int index = 0; index < slice.count(); index++) {
+            accumulator.writeResult(aggregateFrame(argument, frames.starts[index], frames.ends[index]), argument, results, index);
+        }
+        return results.build();
+    }
+
+    /** Returns the address of the state of the rows from {@code start} to {@code end}. */
+    private long aggregateFrame(Vector argument, int start, int end) {
+        if (start >= endRow) {
+            restartAt(start);
+        } else if (start > splitRow) {
+            aggregateSuffixes(argument, start, end);
+            restartAt(end);
+        }
+        for (; endRow < end; endRow++) {
+            addRow(runningState, argument, endRow);
+        }
+        if (start == splitRow) {
+            return runningState;
+        }
+        copyState(suffixStates.address() + (splitRow - start) * STATE_SIZE, mergedState);
+        accumulator.merge(mergedState, runningState, argument);
+        return mergedState;
+    }
+
+    private void aggregateSuffixes(Vector argument, int start, int end) {
+        long size = (end - start + 1L) * STATE_SIZE;
+        if (suffixStates.size() < size) {
+            memory.free(suffixStates);
+            suffixStates = memory.allocate(Math.max(size, 2 * suffixStates.size()));
+        }
+        long state = suffixStates.address();
+        clearState(state);
+        for (int row = end - 1; row >= start; row--) {
+            copyState(state, state + STATE_SIZE);
+            state += STATE_SIZE;
+            addRow(state, argument, row);
+        }
+    }
+
+    private void addRow(long state, Vector argument, int row) {
+        if (!argument.isNull(row)) {
+            accumulator.add(state, argument, row);
+        }
+    }
+
+    private void restartAt(int row) {
+        splitRow = row;
+        endRow = row;
+        clearState(runningState);
+    }
+
+    private static void clearState(long state) {
+        for (int offset = 0; offset < STATE_SIZE; offset += Long.BYTES) {
+            NativeMemory.setLong(state + offset, 0);
+        }
+    }
+
+    private static void copyState(long sourceState, long targetState) {
+        for (int offset = 0; offset < STATE_SIZE; offset += Long.BYTES) {
+            NativeMemory.setLong(targetState + offset, NativeMemory.getLong(sourceState + offset));
+        }
+    }
+}

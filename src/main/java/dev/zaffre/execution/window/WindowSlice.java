@@ -1,0 +1,16 @@
+package dev.zaffre.execution.window;
+import static java.util.Objects.requireNonNull;
+import dev.zaffre.plan.Expression.ColumnReference;
+import org.jspecify.annotations.Nullable;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.Batch;
+
+/**
+ * The {@code count} rows from {@code firstRow} on for which functions are evaluated. The slices of one {@code rows}, which
+ * holds whole partitions, are consecutive and start at 0.
+ */
+record WindowSlice(Batch rows, int firstRow, int count, RowRanges partitions, RowRanges peers) {
+    Vector getColumn(@Nullable ColumnReference column) {
+        return rows.getColumn(requireNonNull(column).index());
+    }
+}

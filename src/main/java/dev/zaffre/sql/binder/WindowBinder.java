@@ -1,0 +1,84 @@
+package dev.zaffre.sql.binder;
+import static java.util.Objects.requireNonNull;
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import java.util.BitSet;
+import dev.zaffre.sql.logical.Relations;
+import java.util.ArrayList;
+import java.util.Map;
+import dev.zaffre.sql.parser.Operation;
+import org.apache.calcite.rex.RexNode;
+import dev.zaffre.plan.Expression;
+import org.apache.calcite.rel.logical.LogicalProject;
+import dev.zaffre.sql.logical.Relation;
+import java.util.List;
+import dev.zaffre.plan.Expression.ColumnReference;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import org.apache.calcite.plan.RelOptUtil;
+
+/** Binds the window functions of one select list, and the conditions of QUALIFY and DISTINCT ON that follow them. */
+final class WindowBinder {
+    private final BindContext context;
+    private final LogicalProject project;
+    private final List<ColumnReference> fields;
+    private final Map<RexNode, Expression> results = new HashMap<>();
+    private Relation relation;
+
+    WindowBinder(BindContext context, LogicalProject project, BoundRelation input) {
+        this.context = context;
+        this.project = project;
+        this.fields = input.fields();
+        this.relation = input.relation();
+    }
+
+    /** Returns the binder of the select list, whose input has the windows' results and has passed {@code conditions}. */
+    ExpressionBinder bindWindows(List<RexNode> conditions) {
+        List<ColumnReference> repeatedFields = context.isRepeated(project)
+                ? RelOptUtil.InputFinder.bits(concatenate(project.getProjects(), conditions), null).asList().stream().map(fields::get).toList()
+                : null;
+        addWindows(concatenate(project.getProjects(), conditions.stream().limit(1).filter(WindowBinder::isQualify).toList()), repeatedFields);
+        for (RexNode condition : conditions) {
+            addWindows(List.of(condition), repeatedFields);
+            ExpressionBinder binder = createBinder();
+            List<Expression> conjuncts = binder.bindConjuncts(ExpressionBinder.splitCondition(condition), condition);
+            relation = Relations.filter(binder.getInput(0), conjuncts);
+        }
+        return createBinder();
+    }
+
+    private static boolean isQualify(RexNode condition) {
+        return ExpressionBinder.hasName(condition, Operation.CONDITION);
+    }
+
+    private ExpressionBinder createBinder() {
+        return new ExpressionBinder(context, fields, List.of(relation), results);
+    }
+
+    /** Evaluates the new window functions of {@code expressions}. */
+    private void addWindows(List<RexNode> expressions, @Nullable List<ColumnReference> repeatedFields) {
+        List<RexNode> calls = new ArrayList<>();
+        expressions.forEach(expression -> collectNewWindows(expression, calls));
+        if (calls.isEmpty()) {
+            return;
+        }
+        // The keys of DISTINCT ON may be window functions.
+        calls.forEach(call -> addWindows(ExpressionBinder.getOperands(call), repeatedFields));
+        ExpressionBinder binder = createBinder();
+        BitSet inputIds = Relations.findOutputs(relation);
+        WindowBuilder windows = new WindowBuilder(context.columns, column -> !inputIds.get(column.index()));
+        for (RexNode call : calls) {
+            Operation.Window window = (Operation.Window) requireNonNull(ExpressionBinder.findOperation(call));
+            WindowFunctions function = new WindowFunctions(window.definition(), call, binder, windows);
+            results.put(call, context.locateErrors(window.lineNumber(), function::bind));
+        }
+        relation = windows.build(binder.getInput(0), repeatedFields);
+    }
+
+    private void collectNewWindows(RexNode expression, List<RexNode> calls) {
+        if (!(ExpressionBinder.findOperation(expression) instanceof Operation.Window)) {
+            ExpressionBinder.getOperands(expression).forEach(operand -> collectNewWindows(operand, calls));
+        } else if (!results.containsKey(expression) && !calls.contains(expression)) {
+            calls.add(expression);
+        }
+    }
+}

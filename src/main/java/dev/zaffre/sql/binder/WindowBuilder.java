@@ -1,0 +1,89 @@
+package dev.zaffre.sql.binder;
+import static java.util.Objects.requireNonNull;
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import com.google.common.collect.BiMap;
+import dev.zaffre.sql.logical.Relations;
+import java.util.ArrayList;
+import java.util.Comparator;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.sql.logical.Relation.OrderKey;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import java.util.LinkedHashMap;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.sql.logical.Relation;
+import java.util.List;
+import dev.zaffre.plan.WindowFrame;
+import dev.zaffre.sql.logical.Relation.Window;
+import java.util.function.Predicate;
+import dev.zaffre.plan.WindowCall;
+import com.google.common.collect.HashBiMap;
+import dev.zaffre.sql.parser.Direction;
+import com.google.common.collect.Streams;
+
+/** Collects window functions that do not read each other's results, and creates the relations that evaluate them. */
+final class WindowBuilder {
+    /** Fewer partition keys come first, because their exchange serves more; so does the sort of a longer order. */
+    private static final Comparator<Keys> EVALUATION_ORDER = Comparator.comparingInt((Keys keys) -> keys.partition.isEmpty() ? Integer.MAX_VALUE : keys.partition.size()).thenComparingInt(keys -> -keys.order.size());
+
+    /** PARTITION BY and ORDER BY. */
+    record Keys(List<ColumnReference> partition, List<OrderKey> order) {
+        Keys {
+            partition = partition.stream().distinct().sorted(Comparator.comparingInt(ColumnReference::index)).toList();
+        }
+    }
+
+    private final ColumnRegistry columns;
+    private final Predicate<ColumnReference> isOuterColumn;
+    private final Map<ColumnReference, Expression> arguments = new LinkedHashMap<>();
+    private final Map<Keys, BiMap<WindowCall, ColumnReference>> results = new LinkedHashMap<>();
+
+    /** A window reads a copy of each column that {@code isOuterColumn}, so that it is never correlated itself. */
+    WindowBuilder(ColumnRegistry columns, Predicate<ColumnReference> isOuterColumn) {
+        this.columns = columns;
+        this.isOuterColumn = isOuterColumn;
+    }
+
+    /** Returns the column in which the windows read {@code value}. */
+    ColumnReference addArgument(Expression value) {
+        if (value instanceof ColumnReference column && isOuterColumn.test(column)) {
+            ColumnReference copy = columns.create(value);
+            arguments.put(copy, value);
+            return copy;
+        }
+        return columns.assign(value, arguments);
+    }
+
+    List<OrderKey> addOrder(List<? extends Expression> keys, List<Direction> directions) {
+ return Streams.zip(keys.stream(), directions.stream(), (key, direction) -> new OrderKey(addArgument(key), direction.descending(), direction.nullsFirst())).toList();
+}
+
+/** Returns the column that will hold the result; equal calls share one. */
+    ColumnReference addCall(Keys keys, WindowCall call) {
+        return results.computeIfAbsent(keys, _ -> HashBiMap.create()).computeIfAbsent(call, _ -> columns.create(call.type()));
+    }
+
+    /** Adds a function without an argument. */
+    ColumnReference addCount(Keys keys, WindowCall.Function function, WindowFrame frame) {
+        return addCall(keys, new WindowCall(function, null, frame, 0, Type.BIGINT));
+    }
+
+    ColumnReference addRowNumber(Keys keys) {
+        return addCount(keys, WindowCall.Function.ROW_NUMBER, WindowFrame.PARTITION);
+    }
+
+    /** Returns {@code input} with the results. Each evaluation pairs them with the same {@code repeatedFields}, if present. */
+    Relation build(Relation input, @Nullable List<ColumnReference> repeatedFields) {
+        boolean keepsOrder = results.keySet().stream().allMatch(new Keys(List.of(), List.of())::equals);
+        Relation relation = Relations.extend(keepsOrder ? input : Relations.removeOrder(input), arguments);
+        List<ColumnReference> earlierResults = new ArrayList<>();
+        for (Keys keys : results.keySet().stream().sorted(EVALUATION_ORDER).toList()) {
+            Window window = new Window(relation, keys.partition, keys.order, List.of(), requireNonNull(results.get(keys)).inverse(), null);
+            relation = repeatedFields == null ? window : Relations.breakTies(window, concatenate(repeatedFields, earlierResults), columns);
+            earlierResults.addAll(window.calls().keySet());
+        }
+        return relation;
+    }
+}
