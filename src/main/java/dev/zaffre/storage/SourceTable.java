@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory of Parquet files that form one table, read outside any query. Thread-safe. */
 public final class SourceTable {
+    /** A much larger file is stored as several, so that all cores convert it and several workers scan it. */
+    private static final long SLICE_ROW_COUNT = 1 << 20;
+
     private record SourceSplit(SourceFile file, int indexInFile, int rowCount) {}
 
     private final String name;
@@ -97,6 +100,7 @@ public final class SourceTable {
     SourceTable convert(StagingDirectory staging) throws IOException {
         try (ExecutorService executor = Executors.newFixedThreadPool(options.getThreadCount())) {
             List<Future<SourceFile>> conversions = files.stream()
+                    .flatMap(file -> file.slice(SLICE_ROW_COUNT).stream())
                     .map(file -> executor.submit(() -> file.convert(options.clusteringKey(), staging.createFilePath())))
                     .toList();
             try {
@@ -105,8 +109,8 @@ public final class SourceTable {
                 for (Future<SourceFile> conversion : conversions) {
                     SourceFile file = Uninterruptibles.getUninterruptibly(conversion);
                     // Two slices of a file may have the same content.
-                    segmentFiles.add(file.withSalt(
-                            options.salt() * countsByFileId.merge(file.file().id(), 1, Integer::sum)));
+                    int duplicateCount = countsByFileId.merge(file.file().id(), 1, Integer::sum) - 1;
+                    segmentFiles.add(file.withSalt(options.salt() + duplicateCount));
                 }
                 return new SourceTable(name, options, segmentFiles);
             } catch (ExecutionException e) {

@@ -149,6 +149,17 @@ class SourceTableTest {
     }
 
     @Test
+    void aLargeFileIsStoredAsSeveralAlsoIfTheyAreEqual() {
+        DuckDb.writeParquet(
+                directory.resolve("a.parquet"), "SELECT 7 AS x FROM range(2097152)", "ROW_GROUP_SIZE 131072");
+
+        SourceTable table = convertTable();
+
+        assertThat(table.getRowCount()).isEqualTo(2_097_152);
+        assertThat(table.getFileIds()).hasSize(2);
+    }
+
+    @Test
     void columnOrderEmptyFilesAndMarkersDoNotMatter() throws IOException {
         DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS x, [1, 2] AS list, 'a' AS y");
         DuckDb.writeParquet(directory.resolve("b.parquet"), "SELECT 'b' AS y, 2 AS x, [3] AS list");
