@@ -38,6 +38,18 @@ final class WorkerCalls {
 
     private final Holdings holdings;
 
+    /** The failure of a call, with the worker that it went to. */
+    private static final class WorkerCallException extends ZaffreException {
+        private static final long serialVersionUID = 1;
+
+        private final String workerId;
+
+        WorkerCallException(String workerId, ZaffreException cause) {
+            super(cause.getCode(), workerId + ": " + cause.getMessage(), cause);
+            this.workerId = workerId;
+        }
+    }
+
     WorkerCalls(Holdings holdings) {
         this.holdings = holdings;
     }
@@ -56,9 +68,7 @@ final class WorkerCalls {
             try {
                 return runOnEligibleWorkers.apply(listEligibleWorkers(drainedWorkerIds));
             } catch (ZaffreException e) {
-                if (repetitionCount == MAX_REPETITION_COUNT
-                        || workers.stream()
-                                .allMatch(worker -> worker.connection().isOpen())) {
+                if (repetitionCount == MAX_REPETITION_COUNT || !isAnyLost(workers)) {
                     throw e;
                 }
                 LOGGER.warn("A change continues with the remaining workers: {}", e.getMessage());
@@ -66,8 +76,36 @@ final class WorkerCalls {
         }
     }
 
-    /** Returns {@code entries} with their files on {@code workers} only, once they have stored them. */
+    /**
+     * Returns {@code entries} with their files on {@code workers} only, once they have stored them. A worker that cannot, as with
+     * a full disk, is left out while enough others remain.
+     */
     List<Manifest.Entry> storeReplicas(
+            List<Manifest.Entry> entries, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
+        int replicaCount = entries.stream()
+                .mapToInt(entry -> entry.workerIds().size())
+                .max()
+                .orElse(0);
+        List<Worker> targets = new ArrayList<>(workers);
+        while (true) {
+            try {
+                return storeOnAll(entries, targets, listSources);
+            } catch (WorkerCallException e) {
+                if (targets.size() <= Math.max(replicaCount, workers.size() - MAX_REPETITION_COUNT)
+                        || isAnyLost(workers)) {
+                    throw e;
+                }
+                LOGGER.warn("A change continues without a worker that cannot store its files: {}", e.getMessage());
+                targets.removeIf(worker -> worker.id().equals(e.workerId));
+            }
+        }
+    }
+
+    private static boolean isAnyLost(List<Worker> workers) {
+        return !workers.stream().allMatch(worker -> worker.connection().isOpen());
+    }
+
+    private List<Manifest.Entry> storeOnAll(
             List<Manifest.Entry> entries, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
         Rebalancer rebalancer = new Rebalancer(Holdings.createRing(workers));
         List<Manifest.Entry> assigned = new ArrayList<>();
@@ -119,9 +157,8 @@ final class WorkerCalls {
         List<R> responses = new ArrayList<>();
         for (CompletableFuture<R> call : calls) {
             if (call.isCompletedExceptionally()) {
-                ZaffreException cause = ZaffreException.from(call.exceptionNow());
-                String workerId = workers.get(responses.size()).id();
-                throw new ZaffreException(cause.getCode(), workerId + ": " + cause.getMessage(), cause);
+                throw new WorkerCallException(
+                        workers.get(responses.size()).id(), ZaffreException.from(call.exceptionNow()));
             }
             responses.add(call.resultNow());
         }

@@ -12,6 +12,8 @@ import dev.zaffre.storage.TableAdministration.RowCounts;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.testing.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -81,6 +83,21 @@ class RowChangeTest {
             assertThat(cluster.readTable(earlier, "t")).hasSize(300);
         }
         waitUntil("the removed files are deleted", () -> countCopies() == 6);
+    }
+
+    @Test
+    void changesContinueWithoutAWorkerThatCannotStoreFiles() throws IOException {
+        Path tables = cluster.getNodeDirectory("worker-1").resolve("tables");
+        Files.move(tables, root.resolve("moved"));
+        Files.createFile(tables);
+
+        for (int id = 300; id < 306; id++) {
+            append(writeSource(selectIds(id, id + 1)), null, null);
+        }
+        long deletedCount = delete("id IN (1, 101, 201)");
+
+        assertThat(deletedCount).isEqualTo(3);
+        assertThat(readIds()).hasSize(303);
     }
 
     @Test

@@ -21,10 +21,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,8 +117,14 @@ public final class Reconciler {
 
     /** Blocks until the files are stored durably, and the coordinators that respond know it. */
     public void copyFiles(List<FileCopy> copies) throws IOException {
-        Optional<IOException> failure = copies.stream()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_COPY_COUNT, this::copyWithRetries))
+        List<CompletableFuture<Optional<IOException>>> results;
+        try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_COPY_COUNT)) {
+            results = copies.stream()
+                    .map(copy -> CompletableFuture.supplyAsync(() -> copyWithRetries(copy), executor))
+                    .toList();
+        }
+        Optional<IOException> failure = results.stream()
+                .map(CompletableFuture::join)
                 .flatMap(Optional::stream)
                 .findFirst();
         reportFiles();
