@@ -1,9 +1,9 @@
 package dev.zaffre.columnar;
-import java.util.ArrayList;
 
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
 import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,4 @@
 package dev.zaffre.dispatch;
-import dev.zaffre.execution.window.RankFilterOperator;
-import dev.zaffre.execution.window.WindowOperator;
 
 import com.google.common.collect.Iterables;
 import dev.zaffre.columnar.Type;
@@ -29,6 +27,8 @@ import dev.zaffre.execution.expression.ProjectOperatorFactory;
 import dev.zaffre.execution.sort.RangePartitioner;
 import dev.zaffre.execution.sort.SortFactory;
 import dev.zaffre.execution.sort.SortedMerge;
+import dev.zaffre.execution.window.RankFilterOperator;
+import dev.zaffre.execution.window.WindowOperator;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanStatistics;
@@ -143,8 +143,8 @@ final class PipelineAssembler {
             case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);
             case PlanNode.Sort sort -> new SortFactory(sort);
             case PlanNode.Window window -> context -> new WindowOperator(window, context);
-case PlanNode.RankFilter filter -> context -> new RankFilterOperator(filter, context.getMemory());
-case PlanNode.Limit limit -> _ -> new LimitOperator(limit);
+            case PlanNode.RankFilter filter -> context -> new RankFilterOperator(filter, context.getMemory());
+            case PlanNode.Limit limit -> _ -> new LimitOperator(limit);
             case PlanNode.Sample sample -> context -> new SampleOperator(sample, context);
             default -> bindings.createDataStep(step, fragment);
         };

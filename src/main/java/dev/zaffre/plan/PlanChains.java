@@ -49,9 +49,11 @@ public final class PlanChains {
             case PlanNode.Aggregate aggregate ->
                 new PlanNode.Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
             case PlanNode.Sort sort -> new PlanNode.Sort(input, sort.order(), sort.limit());
-            case PlanNode.Window window -> new PlanNode.Window(input, window.partitionKeys(), window.order(), window.outputs(), window.calls());
-case PlanNode.RankFilter filter -> new PlanNode.RankFilter(input, filter.partitionKeys(), filter.order(), filter.limit(), filter.dense());
-case PlanNode.Limit limit -> new PlanNode.Limit(input, limit.offset(), limit.limit());
+            case PlanNode.Window window ->
+                new PlanNode.Window(input, window.partitionKeys(), window.order(), window.outputs(), window.calls());
+            case PlanNode.RankFilter filter ->
+                new PlanNode.RankFilter(input, filter.partitionKeys(), filter.order(), filter.limit(), filter.dense());
+            case PlanNode.Limit limit -> new PlanNode.Limit(input, limit.offset(), limit.limit());
             case PlanNode.Sample sample -> new PlanNode.Sample(input, sample.stride(), sample.outputs());
         };
     }

@@ -216,10 +216,18 @@ public sealed interface PlanNode {
     }
 
     /** Emits {@code outputs}, then {@code calls}. The rows of each partition of its input are adjacent, and in {@code order}. */
-    record Window(PlanNode input, List<Integer> partitionKeys, List<SortKey> order, List<Integer> outputs, List<WindowCall> calls) implements PlanNode {
+    record Window(
+            PlanNode input,
+            List<Integer> partitionKeys,
+            List<SortKey> order,
+            List<Integer> outputs,
+            List<WindowCall> calls)
+            implements PlanNode {
         @Override
         public List<Type> getOutputTypes() {
-            return concatenate(select(input.getOutputTypes(), outputs), calls.stream().map(WindowCall::type).toList());
+            return concatenate(
+                    select(input.getOutputTypes(), outputs),
+                    calls.stream().map(WindowCall::type).toList());
         }
     }
 
@@ -228,7 +236,8 @@ public sealed interface PlanNode {
      *
      * @param dense whether equal rows count once
      */
-    record RankFilter(PlanNode input, List<Integer> partitionKeys, List<SortKey> order, int limit, boolean dense) implements PlanNode {
+    record RankFilter(PlanNode input, List<Integer> partitionKeys, List<SortKey> order, int limit, boolean dense)
+            implements PlanNode {
         @Override
         public List<Type> getOutputTypes() {
             return input.getOutputTypes();

@@ -88,9 +88,13 @@ public final class PlanPrinter {
                 "Aggregate " + (aggregate.partial() ? "partial " : "") + "keys=" + aggregate.keys() + " "
                         + format(aggregate.calls(), PlanPrinter::formatCall);
             case PlanNode.Sort sort -> "Sort " + formatOrder(sort.order()) + formatLimit(sort.limit());
-            case PlanNode.Window window -> "Window partition=" + window.partitionKeys() + " order=" + formatOrder(window.order()) + " outputs=" + window.outputs() + format(window.calls(), PlanPrinter::formatWindowCall);
-case PlanNode.RankFilter filter -> "RankFilter partition=" + filter.partitionKeys() + " order=" + formatOrder(filter.order()) + formatLimit(filter.limit());
-case PlanNode.Limit limit -> "Limit offset=" + limit.offset() + formatLimit(limit.limit());
+            case PlanNode.Window window ->
+                "Window partition=" + window.partitionKeys() + " order=" + formatOrder(window.order()) + " outputs="
+                        + window.outputs() + format(window.calls(), PlanPrinter::formatWindowCall);
+            case PlanNode.RankFilter filter ->
+                "RankFilter partition=" + filter.partitionKeys() + " order=" + formatOrder(filter.order())
+                        + formatLimit(filter.limit());
+            case PlanNode.Limit limit -> "Limit offset=" + limit.offset() + formatLimit(limit.limit());
             case PlanNode.Sample sample -> "Sample stride=" + sample.stride() + " outputs=" + sample.outputs();
         };
     }
@@ -103,7 +107,8 @@ case PlanNode.Limit limit -> "Limit offset=" + limit.offset() + formatLimit(limi
 
     private static String formatWindowCall(WindowCall call) {
         ColumnReference argument = call.argument();
-        return call.function().name().toLowerCase(Locale.ROOT) + (argument == null ? "()" : "(#" + argument.index() + ")");
+        return call.function().name().toLowerCase(Locale.ROOT)
+                + (argument == null ? "()" : "(#" + argument.index() + ")");
     }
 
     private static String formatLimit(long limit) {

@@ -1,9 +1,10 @@
 package dev.zaffre.plan;
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.ColumnReference;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One window function. The planner expresses the others, such as lag, ntile and avg, with these primitives.
@@ -11,7 +12,8 @@ import dev.zaffre.plan.Expression.ColumnReference;
  * @param argument absent for the functions up to COUNT_ROWS
  * @param rowIndex for NTH_VALUE, the row of the frame, from 0
  */
-public record WindowCall(Function function, @Nullable ColumnReference argument, WindowFrame frame, long rowIndex, Type type) {
+public record WindowCall(
+        Function function, @Nullable ColumnReference argument, WindowFrame frame, long rowIndex, Type type) {
     /** Those that have the name of an {@link AggregateCall.Function} apply it to the frame. */
     public enum Function {
         ROW_NUMBER,
@@ -41,6 +43,7 @@ public record WindowCall(Function function, @Nullable ColumnReference argument, 
     }
 
     public WindowCall mapColumns(UnaryOperator<ColumnReference> mapper) {
-        return new WindowCall(function, argument == null ? null : mapper.apply(argument), frame.mapColumns(mapper), rowIndex, type);
+        return new WindowCall(
+                function, argument == null ? null : mapper.apply(argument), frame.mapColumns(mapper), rowIndex, type);
     }
 }

@@ -1,9 +1,10 @@
 package dev.zaffre.plan;
-import org.jspecify.annotations.Nullable;
+
+import dev.zaffre.plan.Expression.ColumnReference;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import java.util.Objects;
-import dev.zaffre.plan.Expression.ColumnReference;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of its partition that a window function reads for one row: from {@code start} to {@code end}, inclusive. */
 public record WindowFrame(Bound start, Bound end) {
@@ -22,7 +23,11 @@ public record WindowFrame(Bound start, Bound end) {
     }
 
     /** One end of a frame. {@code key} and {@code value} have one type, and are ordered as the window's only order key is. */
-    public record Bound(Kind kind, long rowOffset, @Nullable ColumnReference key, @Nullable ColumnReference value) {
+    public record Bound(
+            Kind kind,
+            long rowOffset,
+            @Nullable ColumnReference key,
+            @Nullable ColumnReference value) {
         public static final Bound UNBOUNDED = new Bound(Kind.PARTITION, 0, null, null);
         public static final Bound PEERS = new Bound(Kind.PEERS, 0, null, null);
 
@@ -31,7 +36,9 @@ public record WindowFrame(Bound start, Bound end) {
         }
 
         private Bound mapColumns(UnaryOperator<ColumnReference> mapper) {
-            return key == null || value == null ? this : new Bound(kind, rowOffset, mapper.apply(key), mapper.apply(value));
+            return key == null || value == null
+                    ? this
+                    : new Bound(kind, rowOffset, mapper.apply(key), mapper.apply(value));
         }
     }
 

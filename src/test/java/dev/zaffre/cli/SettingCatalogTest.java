@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.domain.JavaField;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import dev.zaffre.common.Setting;
+import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.testing.MainClassesOnly;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -20,7 +21,9 @@ class SettingCatalogTest {
         for (JavaClass type :
                 new ClassFileImporter().withImportOption(new MainClassesOnly()).importPackages("dev.zaffre")) {
             for (JavaField field : type.getFields()) {
-                if (field.getRawType().isEquivalentTo(Setting.class)
+                // The keys of a resource group belong to its own file.
+                if (!type.isEquivalentTo(ResourceGroup.class)
+                        && field.getRawType().isEquivalentTo(Setting.class)
                         && field.getModifiers().contains(JavaModifier.STATIC)) {
                     Field constant = field.reflect();
                     constant.setAccessible(true);

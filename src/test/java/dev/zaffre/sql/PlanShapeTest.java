@@ -377,12 +377,15 @@ class PlanShapeTest {
                        lag(amount) OVER (PARTITION BY store_id ORDER BY sale_id) FROM sales"""))
                 .startsWith("SOURCE: sales -> Hash")
                 .hasSize(3)
-                .element(1).asString().matches("PARTITIONED: RemoteSource(, Sort(, Window|, Project)+){2} -> Gather");
+                .element(1)
+                .asString()
+                .matches("PARTITIONED: RemoteSource(, Sort(, Window|, Project)+){2} -> Gather");
     }
 
     @Test
     void boundOnARankAndFilterOnAPartitionKeyApplyBeforeTheExchange() {
-        String sql = "SELECT sale_id FROM sales QUALIFY rank() OVER (PARTITION BY channel ORDER BY amount) <= 3 AND channel <> 'web'";
+        String sql =
+                "SELECT sale_id FROM sales QUALIFY rank() OVER (PARTITION BY channel ORDER BY amount) <= 3 AND channel <> 'web'";
         assertThat(Plans.describeShape(sql)).startsWith("SOURCE: sales, RankFilter -> Hash");
         assertThat(Plans.describeScanFilter(sql)).isEqualTo("(channel <> 'web')");
     }

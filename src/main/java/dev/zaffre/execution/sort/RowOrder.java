@@ -23,7 +23,8 @@ public final class RowOrder {
 
     public int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
         for (SortKey key : keys) {
-            int comparison = compareKeys(key, left.getColumn(key.columnIndex()), leftRow, right.getColumn(key.columnIndex()), rightRow);
+            int comparison = compareKeys(
+                    key, left.getColumn(key.columnIndex()), leftRow, right.getColumn(key.columnIndex()), rightRow);
             if (comparison != 0) {
                 return comparison;
             }
@@ -64,7 +65,7 @@ public final class RowOrder {
     }
 
     /** Compares two values of one type that are not NULL. */
-public static int compareValues(Vector left, int leftRow, Vector right, int rightRow) {
+    public static int compareValues(Vector left, int leftRow, Vector right, int rightRow) {
         return switch (left.getLayout()) {
             case LONG -> Long.compare(left.getLong(leftRow), right.getLong(rightRow));
             case DOUBLE ->

@@ -4,10 +4,8 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.MemoryContext;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Rejects the rows that cannot be among the first N, because N rows up to a threshold row are known. */
@@ -58,9 +56,9 @@ final class ThresholdFilter {
             }
         }
         return count == batch.rowCount() ? batch : ScratchVector.gatherRows(columns, batch, selectedRows, count);
-}
+    }
 
-private int narrowBySecondWords(Batch batch, int candidateCount) {
+    private int narrowBySecondWords(Batch batch, int candidateCount) {
         secondWords = ScratchArrays.ensureLength(secondWords, batch.rowCount());
         order.computeSecondWords(batch, words, secondWords);
         int count = 0;

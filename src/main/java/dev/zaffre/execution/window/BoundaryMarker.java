@@ -1,16 +1,17 @@
 package dev.zaffre.execution.window;
-import dev.zaffre.execution.sort.RowOrder;
+
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
-import dev.zaffre.memory.Buffer;
-import java.util.ArrayList;
-import dev.zaffre.plan.SortKey;
-import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
-import dev.zaffre.columnar.ScratchVector;
-import java.util.List;
-import dev.zaffre.columnar.Batch;
+import dev.zaffre.execution.sort.RowOrder;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.SortKey;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Adds a column to sorted rows that tells where partitions and groups of peers start. */
 final class BoundaryMarker {
@@ -54,12 +55,15 @@ final class BoundaryMarker {
     private static void markChanges(SortKey key, Batch batch, Batch earlierRows, long bits, Buffer marks) {
         Vector column = batch.getColumn(key.columnIndex());
         int previousRow = earlierRows.rowCount() - 1;
-        if (previousRow >= 0 && RowOrder.compareKeys(key, earlierRows.getColumn(key.columnIndex()), previousRow, column, 0) != 0) {
+        if (previousRow >= 0
+                && RowOrder.compareKeys(key, earlierRows.getColumn(key.columnIndex()), previousRow, column, 0) != 0) {
             marks.setLong(0, bits);
         }
         boolean comparesWords = column.getLayout() == Layout.LONG && column.nulls() == null;
         for (int row = 1; row < batch.rowCount(); row++) {
-            if (comparesWords ? column.getLong(row - 1) != column.getLong(row) : RowOrder.compareKeys(key, column, row - 1, column, row) != 0) {
+            if (comparesWords
+                    ? column.getLong(row - 1) != column.getLong(row)
+                    : RowOrder.compareKeys(key, column, row - 1, column, row) != 0) {
                 marks.setLong(row, bits);
             }
         }

@@ -1,12 +1,13 @@
 package dev.zaffre.execution.window;
+
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import java.util.ArrayList;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.ScratchVector;
 import java.util.List;
-import dev.zaffre.columnar.Vector;
-import dev.zaffre.columnar.Strings;
 
 /** One column of a {@link PartitionBuffer}. Its strings are flat. */
 final class BufferedColumn {
@@ -44,7 +45,9 @@ final class BufferedColumn {
             return 0;
         }
         long byteCount = source.sumStringLengths(count) + 1;
-        return chunkOffset + byteCount <= chunk.size() ? 0 : Math.max(byteCount, Math.min(2 * chunk.size(), MAX_CHUNK_SIZE));
+        return chunkOffset + byteCount <= chunk.size()
+                ? 0
+                : Math.max(byteCount, Math.min(2 * chunk.size(), MAX_CHUNK_SIZE));
     }
 
     /** Copies {@code count} rows of {@code source} to the rows from {@code firstRow} on. */

@@ -1,9 +1,10 @@
 package dev.zaffre.execution.window;
+
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.WindowCall;
-import dev.zaffre.columnar.Vector;
-import dev.zaffre.columnar.Strings;
-import dev.zaffre.common.ErrorCode;
 
 /** Evaluates {@link WindowCall.Function#CONCATENATE}. */
 record Concatenation(WindowCall call, ResultColumn results) implements WindowFunction {
@@ -32,7 +33,9 @@ record Concatenation(WindowCall call, ResultColumn results) implements WindowFun
             }
         }
         if (length > MAX_LENGTH) {
-            throw new ZaffreException(ErrorCode.MEMORY_LIMIT_EXCEEDED, "The result of string_agg has " + length + " bytes; the maximum is " + MAX_LENGTH);
+            throw new ZaffreException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                    "The result of string_agg has " + length + " bytes; the maximum is " + MAX_LENGTH);
         }
         if (!hasValue) {
             return;

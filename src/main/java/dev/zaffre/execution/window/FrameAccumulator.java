@@ -1,19 +1,20 @@
 package dev.zaffre.execution.window;
-import dev.zaffre.columnar.Int128;
-import dev.zaffre.execution.sort.RowOrder;
-import dev.zaffre.columnar.Layout;
-import dev.zaffre.common.ZaffreException;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.plan.WindowCall;
-import dev.zaffre.columnar.Vector;
-import dev.zaffre.columnar.PowerSums;
-import dev.zaffre.memory.NativeMemory;
-import dev.zaffre.common.ErrorCode;
 
 import static dev.zaffre.memory.NativeMemory.getDouble;
 import static dev.zaffre.memory.NativeMemory.getLong;
 import static dev.zaffre.memory.NativeMemory.setDouble;
 import static dev.zaffre.memory.NativeMemory.setLong;
+
+import dev.zaffre.columnar.Int128;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.PowerSums;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.sort.RowOrder;
+import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.WindowCall;
 
 /** A commutative aggregate of a column. A state is the address of {@link #STATE_SIZE} bytes, which are zeros for no rows. */
 interface FrameAccumulator {

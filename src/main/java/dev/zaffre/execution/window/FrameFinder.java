@@ -1,9 +1,10 @@
 package dev.zaffre.execution.window;
-import dev.zaffre.plan.WindowFrame;
+
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.sort.RowOrder;
 import dev.zaffre.plan.SortKey;
+import dev.zaffre.plan.WindowFrame;
 import java.util.List;
-import dev.zaffre.columnar.Vector;
 
 /** Finds the frames of one window function. */
 final class FrameFinder {
@@ -50,14 +51,16 @@ final class FrameFinder {
     }
 
     /** Stores for each row the first one whose key compares with the row's value as {@code minComparison} or above. */
-    private void searchValues(WindowFrame.Bound bound, int minComparison, WindowSlice slice, int previousBound, int[] bounds) {
+    private void searchValues(
+            WindowFrame.Bound bound, int minComparison, WindowSlice slice, int previousBound, int[] bounds) {
         SortKey direction = order.getFirst();
         Vector keys = slice.getColumn(bound.key());
         Vector values = slice.getColumn(bound.value());
         int row = previousBound;
         for (int index = 0; index < slice.count(); index++) {
             row = Math.max(row, slice.partitions().starts[index]);
-            while (row < slice.partitions().ends[index] && RowOrder.compareKeys(direction, keys, row, values, slice.firstRow() + index) < minComparison) {
+            while (row < slice.partitions().ends[index]
+                    && RowOrder.compareKeys(direction, keys, row, values, slice.firstRow() + index) < minComparison) {
                 row++;
             }
             bounds[index] = row;

@@ -1,12 +1,13 @@
 package dev.zaffre.execution.window;
+
 import com.google.common.math.IntMath;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.ScratchVector;
 import java.util.List;
-import dev.zaffre.columnar.Batch;
-import dev.zaffre.common.ErrorCode;
 
 /** A copy of consecutive rows with random access, which continues in mapped files when memory is short. */
 final class PartitionBuffer {
@@ -18,7 +19,9 @@ final class PartitionBuffer {
     private int rowCapacity;
 
     PartitionBuffer(List<Type> types, MemoryContext scratchMemory, SpillableMemory memory) {
-        columns = ScratchVector.createAll(types, scratchMemory).stream().map(scratch -> new BufferedColumn(scratch, memory)).toList();
+        columns = ScratchVector.createAll(types, scratchMemory).stream()
+                .map(scratch -> new BufferedColumn(scratch, memory))
+                .toList();
     }
 
     int getRowCount() {
@@ -29,7 +32,8 @@ final class PartitionBuffer {
     boolean mayBlock(Batch batch) {
         int capacity = computeCapacity(batch);
         for (int index = 0; index < columns.size(); index++) {
-            if (columns.get(index).computeNewChunkSize(batch.getColumn(index), batch.rowCount()) >= SpillableMemory.MIN_FILE_SIZE) {
+            if (columns.get(index).computeNewChunkSize(batch.getColumn(index), batch.rowCount())
+                    >= SpillableMemory.MIN_FILE_SIZE) {
                 return true;
             }
         }
@@ -50,7 +54,8 @@ final class PartitionBuffer {
 
     /** Returns a view of the rows, which is valid until the next change. */
     Batch getRows() {
-        return new Batch(rowCount, columns.stream().map(BufferedColumn::getVector).toList());
+        return new Batch(
+                rowCount, columns.stream().map(BufferedColumn::getVector).toList());
     }
 
     void clear() {
@@ -60,7 +65,10 @@ final class PartitionBuffer {
 
     private int computeCapacity(Batch batch) {
         if (batch.rowCount() > MAX_ROW_COUNT - rowCount) {
-            throw new ZaffreException(ErrorCode.MEMORY_LIMIT_EXCEEDED, "One partition of a window, or one group of an ordered aggregate, has more than " + MAX_ROW_COUNT + " rows");
+            throw new ZaffreException(
+                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                    "One partition of a window, or one group of an ordered aggregate, has more than " + MAX_ROW_COUNT
+                            + " rows");
         }
         return IntMath.ceilingPowerOfTwo(rowCount + batch.rowCount());
     }

@@ -1,6 +1,7 @@
 package dev.zaffre.execution.window;
-import dev.zaffre.plan.WindowCall;
+
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.plan.WindowCall;
 
 /** The functions whose result follows from the indexes of a row, its peers and its frame. */
 final class PositionFunction implements WindowFunction {
@@ -47,7 +48,10 @@ final class PositionFunction implements WindowFunction {
         boolean selectsLast = call.function() == WindowCall.Function.LAST_VALUE;
         for (int index = 0; index < slice.count(); index++) {
             if (call.rowIndex() < frames.ends[index] - frames.starts[index]) {
-                results.copyValue(index, argument, selectsLast ? frames.ends[index] - 1 : frames.starts[index] + (int) call.rowIndex());
+                results.copyValue(
+                        index,
+                        argument,
+                        selectsLast ? frames.ends[index] - 1 : frames.starts[index] + (int) call.rowIndex());
             }
         }
     }

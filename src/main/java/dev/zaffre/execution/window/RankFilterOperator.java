@@ -1,19 +1,20 @@
 package dev.zaffre.execution.window;
-import dev.zaffre.columnar.BatchBuilder;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.columnar.Hashing;
-import dev.zaffre.memory.Buffer;
-import dev.zaffre.plan.SortKey;
-import dev.zaffre.execution.sort.RowOrder;
-import dev.zaffre.execution.rows.ScratchArrays;
-import dev.zaffre.memory.MemoryContext;
-import java.util.stream.IntStream;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.ScratchVector;
-import java.util.List;
+
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.StreamingOperator;
+import dev.zaffre.execution.rows.ScratchArrays;
+import dev.zaffre.execution.sort.RowOrder;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.SortKey;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link PlanNode.RankFilter}. For each partition it keeps the smallest {@code limit} prefixes of {@link RowOrder} in
@@ -54,7 +55,8 @@ public final class RankFilterOperator extends StreamingOperator {
         this.memory = memory;
         List<Type> types = node.getOutputTypes();
         keyIndexes = IntStream.range(0, node.partitionKeys().size()).toArray();
-        keyOrder = new RowOrder(SortKey.listAscending(IntStream.of(keyIndexes).boxed().toList()));
+        keyOrder = new RowOrder(
+                SortKey.listAscending(IntStream.of(keyIndexes).boxed().toList()));
         order = new RowOrder(node.order());
         outputColumns = ScratchVector.createAll(types, memory);
         keys = new BatchBuilder(node.partitionKeys().stream().map(types::get).toList(), memory);
@@ -70,7 +72,8 @@ public final class RankFilterOperator extends StreamingOperator {
         selectedRows = ScratchArrays.ensureLength(selectedRows, rowCount);
         order.computeFirstWords(batch, firstWords);
         order.computeSecondWords(batch, firstWords, secondWords);
-        findPartitions(new Batch(rowCount, node.partitionKeys().stream().map(batch::getColumn).toList()));
+        findPartitions(new Batch(
+                rowCount, node.partitionKeys().stream().map(batch::getColumn).toList()));
         int candidateCount = 0;
         for (int row = 0; row < rowCount; row++) {
             if (isCandidate(row)) {
@@ -155,7 +158,8 @@ public final class RankFilterOperator extends StreamingOperator {
     }
 
     private boolean isCandidate(int row) {
-        return partitionIndexes[row] == NO_PARTITION || comparePrefix(row, (partitionIndexes[row] + 1L) * node.limit() - 1) <= 0;
+        return partitionIndexes[row] == NO_PARTITION
+                || comparePrefix(row, (partitionIndexes[row] + 1L) * node.limit() - 1) <= 0;
     }
 
     private void insertPrefix(int row) {
@@ -171,7 +175,8 @@ public final class RankFilterOperator extends StreamingOperator {
             index++;
         }
         if (!node.dense() || comparePrefix(row, index) != 0) {
-            prefixes.copyTo(index * PREFIX_SIZE, prefixes, (index + 1) * PREFIX_SIZE, (lastIndex - index) * PREFIX_SIZE);
+            prefixes.copyTo(
+                    index * PREFIX_SIZE, prefixes, (index + 1) * PREFIX_SIZE, (lastIndex - index) * PREFIX_SIZE);
             prefixes.setLong(2 * index, firstWords[row]);
             prefixes.setLong(2 * index + 1, secondWords[row]);
         }

@@ -1,11 +1,12 @@
 package dev.zaffre.execution.window;
+
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.ScratchVector;
-import dev.zaffre.columnar.Vector;
-import dev.zaffre.columnar.Strings;
 
 /** Collects the results of a window function for one slice. A row that is not set is NULL. */
 final class ResultColumn {

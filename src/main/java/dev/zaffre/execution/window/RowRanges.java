@@ -1,7 +1,8 @@
 package dev.zaffre.execution.window;
-import dev.zaffre.memory.Buffer;
-import dev.zaffre.execution.rows.ScratchArrays;
+
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.execution.rows.ScratchArrays;
+import dev.zaffre.memory.Buffer;
 
 /** For each row of an output batch, a range of the buffered rows. Neither the starts nor the exclusive ends decrease. */
 final class RowRanges {

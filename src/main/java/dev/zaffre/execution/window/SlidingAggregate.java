@@ -1,8 +1,9 @@
 package dev.zaffre.execution.window;
-import dev.zaffre.memory.Buffer;
-import dev.zaffre.plan.WindowCall;
+
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.WindowCall;
 
 /**
  * Aggregates frames in constant amortized time, as a queue of two stacks. A frame is the rows before {@link #splitRow},
@@ -45,7 +46,8 @@ final class SlidingAggregate implements WindowFunction {
             restartAt(0);
         }
         for (int index = 0; index < slice.count(); index++) {
-            accumulator.writeResult(aggregateFrame(argument, frames.starts[index], frames.ends[index]), argument, results, index);
+            accumulator.writeResult(
+                    aggregateFrame(argument, frames.starts[index], frames.ends[index]), argument, results, index);
         }
         return results.build();
     }

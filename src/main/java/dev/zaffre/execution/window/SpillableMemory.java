@@ -1,19 +1,20 @@
 package dev.zaffre.execution.window;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.util.Map;
-import dev.zaffre.memory.Buffer;
-import java.io.IOException;
-import dev.zaffre.execution.OperatorContext;
-import java.nio.file.Files;
+
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.SpillSpace;
-import java.nio.ByteBuffer;
+import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.util.HashMap;
-import dev.zaffre.common.ErrorCode;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Allocates buffers in an operator's memory while that has room, and otherwise in mapped temporary files. */
 final class SpillableMemory implements AutoCloseable {
@@ -30,6 +31,7 @@ final class SpillableMemory implements AutoCloseable {
         spillAccount = context.getFragment().spillAccount();
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // The mappings are closed with their buffers.
     Buffer allocate(long size) {
         if (size < MIN_FILE_SIZE || memory.canGrow(size)) {
             return memory.allocate(size);
@@ -43,7 +45,10 @@ final class SpillableMemory implements AutoCloseable {
             return buffer;
         } catch (IOException e) {
             mapping.close();
-            throw new ZaffreException(ErrorCode.DISK_FULL, "Cannot store a window's partition in " + spillAccount.getDirectory() + ": " + e.getMessage(), e);
+            throw new ZaffreException(
+                    ErrorCode.DISK_FULL,
+                    "Cannot store a window's partition in " + spillAccount.getDirectory() + ": " + e.getMessage(),
+                    e);
         }
     }
 
@@ -75,10 +80,11 @@ final class SpillableMemory implements AutoCloseable {
         reservedBytes = 0;
     }
 
-/** Returns the address of a new file. It is written first, because a full disk gives a mapped page no IOException. */
+    /** Returns the address of a new file. It is written first, because a full disk gives a mapped page no IOException. */
     private long mapFile(long size, Arena mapping) throws IOException {
         Path path = Files.createTempFile(spillAccount.getDirectory(), "window-", "");
-        try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
+        try (FileChannel file = FileChannel.open(
+                path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
             ByteBuffer zeros = ByteBuffer.allocate(MIN_FILE_SIZE);
             for (long position = 0; position < size; ) {
                 position += file.write(zeros.clear().limit((int) Math.min(MIN_FILE_SIZE, size - position)));

@@ -1,7 +1,8 @@
 package dev.zaffre.execution.window;
+
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.WindowCall;
-import dev.zaffre.columnar.Vector;
 
 /** Evaluates one {@link WindowCall} in one task. */
 interface WindowFunction {
@@ -13,7 +14,8 @@ interface WindowFunction {
         return switch (call.function()) {
             case ROW_NUMBER, RANK, DENSE_RANK, COUNT_ROWS, NTH_VALUE, LAST_VALUE -> new PositionFunction(call, results);
             case CONCATENATE -> new Concatenation(call, results);
-            case COUNT, SUM, POWER_SUMS, MIN, MAX, FIRST_NON_NULL, LAST_NON_NULL -> new SlidingAggregate(call, results, memory);
+            case COUNT, SUM, POWER_SUMS, MIN, MAX, FIRST_NON_NULL, LAST_NON_NULL ->
+                new SlidingAggregate(call, results, memory);
         };
     }
 }

@@ -1,18 +1,19 @@
 package dev.zaffre.execution.window;
-import dev.zaffre.columnar.BatchBuilder;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.execution.OperatorContext;
-import java.util.ArrayList;
-import dev.zaffre.common.ZaffreException;
-import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.plan.WindowCall;
-import dev.zaffre.columnar.Vector;
-import java.util.List;
+
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.Operator;
-import java.util.concurrent.CompletableFuture;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link PlanNode.Window}. It buffers rows until an input batch starts another partition, emits the complete
@@ -116,7 +117,8 @@ public final class WindowOperator implements Operator {
         }
         // A cancellation frees the previous operator's memory without waiting for this one's I/O.
         MemoryContext copyMemory = context.getMemory().createChild();
-        BatchBuilder copy = new BatchBuilder(markedRows.columns().stream().map(Vector::type).toList(), copyMemory);
+        BatchBuilder copy =
+                new BatchBuilder(markedRows.columns().stream().map(Vector::type).toList(), copyMemory);
         copy.append(markedRows);
         pendingAppend = context.runIo(() -> {
             try (copyMemory) {
@@ -137,7 +139,8 @@ public final class WindowOperator implements Operator {
             columns.add(rows.getColumn(columnIndex).slice(emittedRowCount, count));
         }
         for (int index = 0; index < functions.size(); index++) {
-            columns.add(functions.get(index).evaluate(slice, frameFinders.get(index).findFrames(slice)));
+            columns.add(
+                    functions.get(index).evaluate(slice, frameFinders.get(index).findFrames(slice)));
         }
         emittedRowCount += count;
         return new Batch(count, columns);

@@ -1,9 +1,11 @@
 package dev.zaffre.execution.window;
+
 import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.plan.Expression.ColumnReference;
 import org.jspecify.annotations.Nullable;
-import dev.zaffre.columnar.Vector;
-import dev.zaffre.columnar.Batch;
 
 /**
  * The {@code count} rows from {@code firstRow} on for which functions are evaluated. The slices of one {@code rows}, which

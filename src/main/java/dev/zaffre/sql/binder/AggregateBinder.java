@@ -1,23 +1,17 @@
 package dev.zaffre.sql.binder;
 
-import static dev.zaffre.plan.AggregateCall.Function.COUNT;
 import static dev.zaffre.plan.AggregateCall.Function.COUNT_ROWS;
 import static dev.zaffre.plan.AggregateCall.Function.MAX;
 import static dev.zaffre.plan.AggregateCall.Function.MIN;
-import static dev.zaffre.plan.AggregateCall.Function.SUM;
 import static dev.zaffre.sql.logical.Relations.concatenate;
-import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.Scalars.call;
-import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.choose;
 import static dev.zaffre.sql.logical.Scalars.test;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Type;
-import dev.zaffre.plan.AggregateCall.Function;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -28,7 +22,6 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Expand;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relations;
-import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,8 +35,6 @@ import org.apache.calcite.util.ImmutableBitSet;
 
 /** Binds one aggregation, with its FILTER clauses and grouping sets. */
 final class AggregateBinder {
-    /** The widest input whose variance is computed from exact sums. */
-    private static final int MAX_EXACT_VARIANCE_DIGITS = 12;
 
     private final BindContext context;
     private final ColumnRegistry columns;
@@ -63,7 +54,8 @@ final class AggregateBinder {
     }
 
     BoundRelation bind() {
-        List<ColumnReference> keys = node.getGroupSet().asList().stream().map(this::getField).toList();
+        List<ColumnReference> keys =
+                node.getGroupSet().asList().stream().map(this::getField).toList();
         List<ColumnReference> groupKeys = keys.stream().distinct().toList();
         if (hasGroupingSets()) {
             keys = node.getGroupSet().asList().stream()
@@ -75,11 +67,14 @@ final class AggregateBinder {
         OrderedAggregates orderedAggregates = new OrderedAggregates(columns, groupKeys, accumulators);
         List<Expression> results = new ArrayList<>();
         for (AggregateCall function : node.getAggCallList()) {
-            Operation.Aggregate operation = (Operation.Aggregate) requireNonNull(Operation.find(function.getAggregation()));
-            results.add(context.locateErrors(operation.lineNumber(), () -> bindFunction(operation, function, orderedAggregates)));
+            Operation.Aggregate operation =
+                    (Operation.Aggregate) requireNonNull(Operation.find(function.getAggregation()));
+            results.add(context.locateErrors(
+                    operation.lineNumber(), () -> bindFunction(operation, function, orderedAggregates)));
         }
         Relation rows = Relations.extend(input.relation(), arguments);
-        rows = orderedAggregates.addWindows(hasGroupingSets() ? expandGroupingSets(rows, groupKeys, orderedAggregates.listInputs()) : rows);
+        rows = orderedAggregates.addWindows(
+                hasGroupingSets() ? expandGroupingSets(rows, groupKeys, orderedAggregates.listInputs()) : rows);
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> values = results.stream()
                 .map(result -> columns.assign(result, assignments))
@@ -97,15 +92,23 @@ final class AggregateBinder {
         return !node.getGroupSets().equals(List.of(node.getGroupSet()));
     }
 
-    private Expression bindFunction(Operation.Aggregate operation, AggregateCall function, OrderedAggregates orderedAggregates) {
+    private Expression bindFunction(
+            Operation.Aggregate operation, AggregateCall function, OrderedAggregates orderedAggregates) {
         String name = operation.name();
         if (name.equals("grouping")) {
             return bindGrouping(function.getArgList());
         }
-        List<Expression> values = function.getArgList().stream().map(index -> getArgument(index, function)).toList();
-        UnaryOperator<Expression> applyFilter = value -> function.hasFilter() ? choose(getField(function.filterArg), value) : value;
+        List<Expression> values = function.getArgList().stream()
+                .map(index -> getArgument(index, function))
+                .toList();
+        UnaryOperator<Expression> applyFilter =
+                value -> function.hasFilter() ? choose(getField(function.filterArg), value) : value;
         if (OrderedAggregates.NAMES.contains(name)) {
-            return orderedAggregates.bind(operation, values, function.isDistinct(), value -> columns.assign(applyFilter.apply(value), arguments));
+            return orderedAggregates.bind(
+                    operation,
+                    values,
+                    function.isDistinct(),
+                    value -> columns.assign(applyFilter.apply(value), arguments));
         }
         if (!operation.directions().isEmpty()) {
             throw createInvalidError("The function " + name + " does not take WITHIN GROUP");
@@ -115,8 +118,13 @@ final class AggregateBinder {
         }
         boolean countsDistinct = name.endsWith("_distinct");
         boolean isDistinct = function.isDistinct() || countsDistinct;
-        AggregateFunctions.Primitives primitives = (primitive, value, type) -> accumulators.add(primitive, columns.assign(applyFilter.apply(value), arguments), isDistinct && primitive != MIN && primitive != MAX, type);
-        return new AggregateFunctions(primitives, isDistinct, context.isRepeated(node)).bind(countsDistinct ? "count" : name, values);
+        AggregateFunctions.Primitives primitives = (primitive, value, type) -> accumulators.add(
+                primitive,
+                columns.assign(applyFilter.apply(value), arguments),
+                isDistinct && primitive != MIN && primitive != MAX,
+                type);
+        return new AggregateFunctions(primitives, isDistinct, context.isRepeated(node))
+                .bind(countsDistinct ? "count" : name, values);
     }
 
     /** Returns the argument's definition where FILTER must keep it from failing, or its type is still open. */

@@ -1,29 +1,30 @@
 package dev.zaffre.sql.binder;
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
-import static dev.zaffre.sql.logical.Scalars.test;
-import static dev.zaffre.sql.logical.Scalars.cast;
-import static dev.zaffre.sql.logical.Scalars.call;
-import static dev.zaffre.sql.logical.Scalars.choose;
-import dev.zaffre.sql.logical.Scalars;
-import java.util.function.UnaryOperator;
-import dev.zaffre.sql.logical.Types;
-import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.columnar.Type;
-import java.util.List;
-import dev.zaffre.plan.Expression.ColumnReference;
-import static dev.zaffre.sql.binder.Arithmetic.decrement;
-import static dev.zaffre.sql.binder.Arithmetic.divide;
-import static dev.zaffre.sql.binder.Arithmetic.multiply;
-import static dev.zaffre.sql.binder.Arithmetic.subtract;
-import static dev.zaffre.sql.binder.Arithmetic.add;
 
 import static dev.zaffre.plan.AggregateCall.Function.COUNT;
 import static dev.zaffre.plan.AggregateCall.Function.MAX;
 import static dev.zaffre.plan.AggregateCall.Function.MIN;
 import static dev.zaffre.plan.AggregateCall.Function.SUM;
+import static dev.zaffre.sql.binder.Arithmetic.add;
+import static dev.zaffre.sql.binder.Arithmetic.decrement;
+import static dev.zaffre.sql.binder.Arithmetic.divide;
+import static dev.zaffre.sql.binder.Arithmetic.multiply;
+import static dev.zaffre.sql.binder.Arithmetic.subtract;
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.choose;
+import static dev.zaffre.sql.logical.Scalars.test;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
+
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.AggregateCall.Function;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Expresses an aggregate function that needs no order with the engine's primitives, for a group or a window's frame.
@@ -53,7 +54,9 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
         Input argument = new Input(arguments.isEmpty() ? Scalars.TRUE : arguments.getFirst(), primitives);
         return switch (name) {
             case "count" -> argument.count();
-            case "count_if" -> argument.map(value -> choose(Operators.toBoolean(value), Scalars.TRUE)).count();
+            case "count_if" ->
+                argument.map(value -> choose(Operators.toBoolean(value), Scalars.TRUE))
+                        .count();
             case "sum" -> bindSum(argument.map(Coercions::requireNumber));
             case "avg" -> bindAverage(argument.map(Coercions::requireNumber));
             case "min", "any_value", "arbitrary" -> argument.accumulate(MIN, argument.value.type());
@@ -93,26 +96,40 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
         if (!Types.isApproximate(number.value.type())) {
             return number.sumExactly();
         }
-        return isRepeated ? Repeatability.computePreciseSum(number.count(), number.sumPowers()) : number.accumulate(SUM, Type.DOUBLE);
+        return isRepeated
+                ? Repeatability.computePreciseSum(number.count(), number.sumPowers())
+                : number.accumulate(SUM, Type.DOUBLE);
     }
 
     /** The sum of the products of the deviations is a quarter of the squared deviations of y + x minus those of y - x. */
     private Expression bindCovariance(String name, List<Expression> arguments) {
         refuseDistinct(name);
-        List<Expression> numbers = arguments.stream().map(value -> Coercions.coerce(value, Type.DOUBLE)).toList();
-        Input dependent = new Input(choose(test(ScalarFunction.IS_NOT_NULL, numbers.getLast()), numbers.getFirst()), primitives);
-        Input independent = new Input(choose(test(ScalarFunction.IS_NOT_NULL, numbers.getFirst()), numbers.getLast()), primitives);
-        Expression productSum = divide(subtract(
+        List<Expression> numbers = arguments.stream()
+                .map(value -> Coercions.coerce(value, Type.DOUBLE))
+                .toList();
+        Input dependent =
+                new Input(choose(test(ScalarFunction.IS_NOT_NULL, numbers.getLast()), numbers.getFirst()), primitives);
+        Input independent =
+                new Input(choose(test(ScalarFunction.IS_NOT_NULL, numbers.getFirst()), numbers.getLast()), primitives);
+        Expression productSum = divide(
+                subtract(
                         sumApproximateDeviations(new Input(add(numbers.getFirst(), numbers.getLast()), primitives)),
-                        sumApproximateDeviations(new Input(subtract(numbers.getFirst(), numbers.getLast()), primitives))), toLiteral(4));
+                        sumApproximateDeviations(
+                                new Input(subtract(numbers.getFirst(), numbers.getLast()), primitives))),
+                toLiteral(4));
         Expression divisor = switch (name) {
             case "covar_pop" -> dependent.count();
             case "covar_samp" -> decrement(dependent.count());
-            case "corr" -> Functions.bind("sqrt", List.of(multiply(sumApproximateDeviations(dependent), sumApproximateDeviations(independent))));
+            case "corr" ->
+                Functions.bind(
+                        "sqrt",
+                        List.of(multiply(sumApproximateDeviations(dependent), sumApproximateDeviations(independent))));
             default -> sumApproximateDeviations(independent);
         };
         Expression quotient = divideIfPositive(productSum, divisor);
-        return name.equals("regr_intercept") ? subtract(bindAverage(dependent), multiply(quotient, bindAverage(independent))) : quotient;
+        return name.equals("regr_intercept")
+                ? subtract(bindAverage(dependent), multiply(quotient, bindAverage(independent)))
+                : quotient;
     }
 
     private static Expression divideIfPositive(Expression dividend, Expression divisor) {
@@ -139,17 +156,18 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
 
     private Expression bindVariance(String name, Input number) {
         refuseDistinct(name);
-Type type = number.value.type();
+        Type type = number.value.type();
         boolean isExact =
                 type.isExactNumeric() && Types.countIntegerDigits(type) + type.scale() <= MAX_EXACT_VARIANCE_DIGITS;
         Input argument = number.map(
                 value -> cast(value, isExact ? Type.decimal(MAX_EXACT_VARIANCE_DIGITS, type.scale()) : Type.DOUBLE));
         Expression divisor = subtract(argument.count(), toLiteral(name.endsWith("_pop") ? 0 : 1));
-        Expression variance = divideIfPositive(isExact ? sumExactDeviations(argument) : sumApproximateDeviations(argument), divisor);
-return name.startsWith("stddev") ? Functions.bind("sqrt", List.of(variance)) : variance;
-}
+        Expression variance =
+                divideIfPositive(isExact ? sumExactDeviations(argument) : sumApproximateDeviations(argument), divisor);
+        return name.startsWith("stddev") ? Functions.bind("sqrt", List.of(variance)) : variance;
+    }
 
-/**
+    /**
      * Returns the sum of the squared deviations from the mean, as a DOUBLE. They are summed exactly around the rounded mean,
      * because the square of the sum would overflow for large inputs.
      */
@@ -178,5 +196,4 @@ return name.startsWith("stddev") ? Functions.bind("sqrt", List.of(variance)) : v
                         argument.sumPowers(),
                         cast(argument.count(), Type.DOUBLE)));
     }
-
-    }
+}

@@ -1,8 +1,8 @@
 package dev.zaffre.sql.binder;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
 
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
@@ -37,26 +37,26 @@ final class Arithmetic {
     }
 
     static Expression add(Expression left, Expression right) {
- return bind(ScalarFunction.ADD, left, right);
-}
+        return bind(ScalarFunction.ADD, left, right);
+    }
 
-static Expression subtract(Expression left, Expression right) {
- return bind(ScalarFunction.SUBTRACT, left, right);
-}
+    static Expression subtract(Expression left, Expression right) {
+        return bind(ScalarFunction.SUBTRACT, left, right);
+    }
 
-static Expression multiply(Expression left, Expression right) {
- return bind(ScalarFunction.MULTIPLY, left, right);
-}
+    static Expression multiply(Expression left, Expression right) {
+        return bind(ScalarFunction.MULTIPLY, left, right);
+    }
 
-static Expression divide(Expression left, Expression right) {
- return bind(ScalarFunction.DIVIDE, left, right);
-}
+    static Expression divide(Expression left, Expression right) {
+        return bind(ScalarFunction.DIVIDE, left, right);
+    }
 
-static Expression decrement(Expression number) {
- return subtract(number, toLiteral(1));
-}
+    static Expression decrement(Expression number) {
+        return subtract(number, toLiteral(1));
+    }
 
-/** Returns the type of an average or a quotient of exact numbers. */
+    /** Returns the type of an average or a quotient of exact numbers. */
     static Type createQuotientType(int integerDigitCount, int dividendScale) {
         return Types.createDecimal(integerDigitCount, Math.max(MIN_QUOTIENT_SCALE, dividendScale));
     }

@@ -1,5 +1,4 @@
 package dev.zaffre.sql.binder;
-import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.coalesce;
@@ -22,6 +21,7 @@ import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
+import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,8 +104,15 @@ record DomainJoin(Relation relation, Map<ColumnReference, ColumnReference> domai
                                     .map(list -> input.rewrite(Relations.<Expression>concatenate(list, outerColumns)))
                                     .toList()));
                 case Aggregate aggregate -> rebuildAggregate(aggregate, input);
-                case Window window -> input.withRelation(new Window(input.relation, concatenate(window.partitionKeys(), input.listColumns()), window.order(), window.tieBreakers(), window.calls(), null));
-case Sort sort when !sort.dropsRows() -> input;
+                case Window window ->
+                    input.withRelation(new Window(
+                            input.relation,
+                            concatenate(window.partitionKeys(), input.listColumns()),
+                            window.order(),
+                            window.tieBreakers(),
+                            window.calls(),
+                            null));
+                case Sort sort when !sort.dropsRows() -> input;
                 default ->
                     throw createUnsupportedError(
                             "LIMIT and OFFSET in a correlated subquery are supported only as a final LIMIT 1 or in EXISTS");

@@ -1,5 +1,4 @@
 package dev.zaffre.sql.binder;
-import java.util.Map;
 
 import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.Scalars.call;
@@ -22,6 +21,7 @@ import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -38,28 +38,33 @@ import org.jspecify.annotations.Nullable;
 /** Types the expressions of one Calcite node. Subqueries become joins on top of the node's inputs. */
 final class ExpressionBinder {
     /** The functions that need more than their arguments, and so are not in {@link Functions}. */
-static final Set<String> CONTEXT_FUNCTIONS = Set.of("now", "current_timestamp", "localtimestamp", "current_date", "row");
+    static final Set<String> CONTEXT_FUNCTIONS =
+            Set.of("now", "current_timestamp", "localtimestamp", "current_date", "row");
 
-private static final Pattern QUANTIFIED_COMPARISON = Pattern.compile("([<=>]+) (some|all)");
+    private static final Pattern QUANTIFIED_COMPARISON = Pattern.compile("([<=>]+) (some|all)");
     private static final Set<String> ADDITIVE_OPERATORS = Set.of("+", "-");
     private static final Set<String> FIELD_FUNCTIONS = Set.of("extract", "date_part");
 
     private final BindContext context;
     private final List<ColumnReference> fields;
     private final SubqueryBinder subqueries;
-private final Map<RexNode, Expression> windowResults;
+    private final Map<RexNode, Expression> windowResults;
     /** True for the rows that reach the branch of CASE or COALESCE that is being bound, if it has a subquery. */
     private Expression branchCondition = TRUE;
 
     /** Creates a binder for expressions over {@code fields}, which come from {@code inputs}. */
     ExpressionBinder(BindContext context, List<ColumnReference> fields, List<Relation> inputs) {
-this(context, fields, inputs, Map.of());
-}
+        this(context, fields, inputs, Map.of());
+    }
 
-/** Creates a binder for expressions that may also have the window functions of {@code windowResults}. */
-ExpressionBinder(BindContext context, List<ColumnReference> fields, List<Relation> inputs, Map<RexNode, Expression> windowResults) {
-this.windowResults = windowResults;
-this.context = context;
+    /** Creates a binder for expressions that may also have the window functions of {@code windowResults}. */
+    ExpressionBinder(
+            BindContext context,
+            List<ColumnReference> fields,
+            List<Relation> inputs,
+            Map<RexNode, Expression> windowResults) {
+        this.windowResults = windowResults;
+        this.context = context;
         this.fields = fields;
         this.subqueries = new SubqueryBinder(context, inputs);
     }
@@ -121,13 +126,14 @@ this.context = context;
             }
             case Operation.Named named -> context.locateErrors(named.lineNumber(), prepare(named.name(), call));
             case Operation.Window _, Operation.Aggregate _ -> {
-  Expression result = windowResults.get(call);
-  if (result == null) {
-     throw createInvalidError("Window functions are allowed only in the select list, QUALIFY and ORDER BY");
-  }
-  yield result;
-}
-case null -> throw createUnsupportedError("Row values are not supported in ORDER BY");
+                Expression result = windowResults.get(call);
+                if (result == null) {
+                    throw createInvalidError(
+                            "Window functions are allowed only in the select list, QUALIFY and ORDER BY");
+                }
+                yield result;
+            }
+            case null -> throw createUnsupportedError("Row values are not supported in ORDER BY");
         };
     }
 

@@ -1,17 +1,19 @@
 package dev.zaffre.sql.binder;
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
-import java.util.Iterator;
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.WindowFrame;
+import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
-import org.apache.calcite.rex.RexNode;
-import dev.zaffre.plan.Expression;
 import dev.zaffre.sql.parser.WindowDefinition;
-import dev.zaffre.plan.Expression.Literal;
+import java.util.Iterator;
 import java.util.List;
-import dev.zaffre.sql.logical.Relation.OrderKey;
+import org.apache.calcite.rex.RexNode;
 
 /** Binds the frame of one window function. */
 record FrameBinder(WindowDefinition definition, List<OrderKey> order, ExpressionBinder binder, WindowBuilder windows) {
@@ -19,7 +21,9 @@ record FrameBinder(WindowDefinition definition, List<OrderKey> order, Expression
     WindowFrame bind(List<RexNode> offsets) {
         WindowDefinition.Bound start = definition.start();
         WindowDefinition.Bound end = definition.end();
-        if (start.compareTo(end) > 0 || start == WindowDefinition.Bound.UNBOUNDED_FOLLOWING || end == WindowDefinition.Bound.UNBOUNDED_PRECEDING) {
+        if (start.compareTo(end) > 0
+                || start == WindowDefinition.Bound.UNBOUNDED_FOLLOWING
+                || end == WindowDefinition.Bound.UNBOUNDED_PRECEDING) {
             throw createInvalidError(("A frame cannot start with " + start + " and end with " + end).replace('_', ' '));
         }
         Iterator<RexNode> remainingOffsets = offsets.iterator();
@@ -31,12 +35,16 @@ record FrameBinder(WindowDefinition definition, List<OrderKey> order, Expression
         return switch (bound) {
             case UNBOUNDED_PRECEDING, UNBOUNDED_FOLLOWING -> WindowFrame.Bound.UNBOUNDED;
             case CURRENT_ROW -> definition.countsRows() ? WindowFrame.Bound.ofRowOffset(0) : WindowFrame.Bound.PEERS;
-            case PRECEDING, FOLLOWING -> definition.countsRows() ? bindRowOffset(offsets.next(), precedes) : bindValueOffset(offsets.next(), precedes);
+            case PRECEDING, FOLLOWING ->
+                definition.countsRows()
+                        ? bindRowOffset(offsets.next(), precedes)
+                        : bindValueOffset(offsets.next(), precedes);
         };
     }
 
     private WindowFrame.Bound bindRowOffset(RexNode offset, boolean precedes) {
-        long rowCount = Functions.requireConstantInteger(requireNonNegative(binder.bind(offset)), "The offset of a frame");
+        long rowCount =
+                Functions.requireConstantInteger(requireNonNegative(binder.bind(offset)), "The offset of a frame");
         return WindowFrame.Bound.ofRowOffset(precedes ? -rowCount : rowCount);
     }
 
@@ -48,7 +56,9 @@ record FrameBinder(WindowDefinition definition, List<OrderKey> order, Expression
         boolean subtracts = precedes != order.getFirst().descending();
         Expression value;
         if (ExpressionBinder.isInterval(offset) || Types.isTemporal(key.type())) {
-            Interval interval = ExpressionBinder.isInterval(offset) ? binder.bindInterval(offset) : parseInterval(binder.bind(offset));
+            Interval interval = ExpressionBinder.isInterval(offset)
+                    ? binder.bindInterval(offset)
+                    : parseInterval(binder.bind(offset));
             requireNonNegative(interval.toMicroseconds());
             value = (subtracts ? interval.negate() : interval).addTo(key);
         } else {
@@ -56,14 +66,16 @@ record FrameBinder(WindowDefinition definition, List<OrderKey> order, Expression
             Expression widened = key.type().isInteger() ? Arithmetic.castToDecimal(key) : key;
             value = Operators.bind(subtracts ? "-" : "+", List.of(widened, requireNonNegative(binder.bind(offset))));
         }
-        return new WindowFrame.Bound(WindowFrame.Kind.VALUE, 0, windows.addArgument(cast(key, value.type())), windows.addArgument(value));
+        return new WindowFrame.Bound(
+                WindowFrame.Kind.VALUE, 0, windows.addArgument(cast(key, value.type())), windows.addArgument(value));
     }
 
     private static Interval parseInterval(Expression offset) {
         if (offset instanceof Literal literal && literal.getValue() instanceof String text) {
             return Interval.parse(text);
         }
-        throw createInvalidError("The offset of a RANGE frame of dates or timestamps must be an interval, not " + offset.type());
+        throw createInvalidError(
+                "The offset of a RANGE frame of dates or timestamps must be an interval, not " + offset.type());
     }
 
     private static Expression requireNonNegative(Expression offset) {

@@ -1,5 +1,4 @@
 package dev.zaffre.sql.binder;
-import java.util.Set;
 
 import static dev.zaffre.columnar.Type.BIGINT;
 import static dev.zaffre.columnar.Type.BOOLEAN;
@@ -21,22 +20,17 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Types;
-import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.TypeName;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** The scalar functions that SQL can call by name. */
 final class Functions {
@@ -60,16 +54,16 @@ final class Functions {
     private Functions() {}
 
     static Set<String> listNames() {
- return DEFINITIONS.keySet();
-}
+        return DEFINITIONS.keySet();
+    }
 
-static Expression bind(String name, List<Expression> arguments) {
+    static Expression bind(String name, List<Expression> arguments) {
         Definition definition = DEFINITIONS.get(name);
         if (definition == null) {
             throw createInvalidError("Unknown function or operator '" + name + "'");
-}
-requireArgumentCount(name, arguments, definition.minCount(), definition.maxCount());
-return definition.binder().apply(arguments);
+        }
+        requireArgumentCount(name, arguments, definition.minCount(), definition.maxCount());
+        return definition.binder().apply(arguments);
     }
 
     /** Returns {@code value} as a DATE or TIMESTAMP, or throws INVALID_SQL if it is neither. */

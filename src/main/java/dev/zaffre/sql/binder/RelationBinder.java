@@ -1,13 +1,11 @@
 package dev.zaffre.sql.binder;
-import dev.zaffre.sql.parser.Operation;
-import dev.zaffre.sql.parser.FunctionNames;
-import com.google.common.collect.Sets;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -26,6 +24,8 @@ import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.parser.FunctionNames;
+import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParsedQuery;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,9 +54,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns Calcite's untyped relational tree into a typed logical plan without subqueries. */
 public final class RelationBinder {
-    public static final FunctionNames FUNCTION_NAMES = new FunctionNames(Sets.union(Functions.listNames(), ExpressionBinder.CONTEXT_FUNCTIONS));
+    public static final FunctionNames FUNCTION_NAMES =
+            new FunctionNames(Sets.union(Functions.listNames(), ExpressionBinder.CONTEXT_FUNCTIONS));
 
-private final BindContext context;
+    private final BindContext context;
     private final ColumnRegistry columns;
 
     RelationBinder(BindContext context) {
@@ -129,7 +130,8 @@ private final BindContext context;
     private BoundRelation bindProject(LogicalProject project) {
         List<RexNode> windowFilters = List.of();
         BoundRelation input;
-        if (project.getInput() instanceof LogicalFilter filter && ExpressionBinder.hasName(filter.getCondition(), Operation.WINDOW_FILTERS)) {
+        if (project.getInput() instanceof LogicalFilter filter
+                && ExpressionBinder.hasName(filter.getCondition(), Operation.WINDOW_FILTERS)) {
             List<RexNode> conditions = ExpressionBinder.getOperands(filter.getCondition());
             input = bindCondition(bindNode(filter.getInput()), conditions.getFirst());
             windowFilters = conditions.subList(1, conditions.size());
@@ -207,10 +209,12 @@ private final BindContext context;
             return operation.all ? operations.unionAll(inputs) : operations.union(inputs);
         }
         boolean intersects = operation.kind == SqlKind.INTERSECT;
-return inputs.stream().reduce((left, right) -> operations.compare(left, right, intersects, operation.all)).orElseThrow();
-}
+        return inputs.stream()
+                .reduce((left, right) -> operations.compare(left, right, intersects, operation.all))
+                .orElseThrow();
+    }
 
-/** Returns the inputs of {@code operation}, with those of nested unions that it makes redundant in their place. */
+    /** Returns the inputs of {@code operation}, with those of nested unions that it makes redundant in their place. */
     private static Stream<RelNode> listOperands(SetOp operation) {
         return operation.getInputs().stream()
                 .flatMap(input -> operation.kind == SqlKind.UNION

@@ -1,5 +1,4 @@
 package dev.zaffre.sql.binder;
-import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
@@ -18,6 +17,7 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Types;
 import java.util.LinkedHashMap;
@@ -31,8 +31,9 @@ final class Repeatability {
     static Relation makeRepeatable(Relation relation, ColumnRegistry columns) {
         return switch (Relations.mapInputs(relation, input -> makeRepeatable(input, columns))) {
             case Sort sort -> Relations.breakTies(sort, columns.list(Relations.findOutputs(sort)), columns);
-            case Window window -> Relations.breakTies(window, columns.list(Relations.findOutputs(window.input())), columns);
-case Aggregate aggregate -> replaceApproximateSums(aggregate, columns);
+            case Window window ->
+                Relations.breakTies(window, columns.list(Relations.findOutputs(window.input())), columns);
+            case Aggregate aggregate -> replaceApproximateSums(aggregate, columns);
             case Relation other -> other;
         };
     }

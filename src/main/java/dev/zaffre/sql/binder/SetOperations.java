@@ -72,10 +72,10 @@ record SetOperations(BindContext context) {
     }
 
     /**
- * Returns the rows of {@code left} that {@code right} has if {@code isInRight}, and otherwise lacks.
- *
- * @param keepsDuplicates whether the copies of a row on each side are numbered, and so count as different rows
- */
+     * Returns the rows of {@code left} that {@code right} has if {@code isInRight}, and otherwise lacks.
+     *
+     * @param keepsDuplicates whether the copies of a row on each side are numbered, and so count as different rows
+     */
     BoundRelation compare(BoundRelation left, BoundRelation right, boolean isInRight, boolean keepsDuplicates) {
         BoundRelation all = unionAll(List.of(tagSide(left, FALSE), tagSide(right, TRUE)));
         List<ColumnReference> fields = all.fields().subList(0, left.fields().size());
@@ -90,8 +90,11 @@ record SetOperations(BindContext context) {
                 new Aggregation(AggregateCall.Function.MAX, all.fields().getLast()));
         List<Expression> conjuncts = isInRight ? List.of(anyRight, not(onlyRight)) : List.of(not(anyRight));
         WindowBuilder windows = new WindowBuilder(context.columns, _ -> false);
-List<ColumnReference> keys = keepsDuplicates ? concatenate(fields, List.of(windows.addRowNumber(new WindowBuilder.Keys(all.fields(), List.of())))) : fields;
-return new BoundRelation(new Filter(new Aggregate(windows.build(all.relation(), null), keys, sides), conjuncts), fields);
+        List<ColumnReference> keys = keepsDuplicates
+                ? concatenate(fields, List.of(windows.addRowNumber(new WindowBuilder.Keys(all.fields(), List.of()))))
+                : fields;
+        return new BoundRelation(
+                new Filter(new Aggregate(windows.build(all.relation(), null), keys, sides), conjuncts), fields);
     }
 
     private BoundRelation tagSide(BoundRelation input, Literal isRight) {

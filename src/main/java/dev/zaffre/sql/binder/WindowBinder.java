@@ -1,20 +1,22 @@
 package dev.zaffre.sql.binder;
-import static java.util.Objects.requireNonNull;
+
 import static dev.zaffre.sql.logical.Relations.concatenate;
-import java.util.BitSet;
-import dev.zaffre.sql.logical.Relations;
-import java.util.ArrayList;
-import java.util.Map;
-import dev.zaffre.sql.parser.Operation;
-import org.apache.calcite.rex.RexNode;
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.plan.Expression;
-import org.apache.calcite.rel.logical.LogicalProject;
-import dev.zaffre.sql.logical.Relation;
-import java.util.List;
 import dev.zaffre.plan.Expression.ColumnReference;
-import org.jspecify.annotations.Nullable;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.parser.Operation;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rex.RexNode;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the window functions of one select list, and the conditions of QUALIFY and DISTINCT ON that follow them. */
 final class WindowBinder {
@@ -34,9 +36,18 @@ final class WindowBinder {
     /** Returns the binder of the select list, whose input has the windows' results and has passed {@code conditions}. */
     ExpressionBinder bindWindows(List<RexNode> conditions) {
         List<ColumnReference> repeatedFields = context.isRepeated(project)
-                ? RelOptUtil.InputFinder.bits(concatenate(project.getProjects(), conditions), null).asList().stream().map(fields::get).toList()
+                ? RelOptUtil.InputFinder.bits(concatenate(project.getProjects(), conditions), null).asList().stream()
+                        .map(fields::get)
+                        .toList()
                 : null;
-        addWindows(concatenate(project.getProjects(), conditions.stream().limit(1).filter(WindowBinder::isQualify).toList()), repeatedFields);
+        addWindows(
+                concatenate(
+                        project.getProjects(),
+                        conditions.stream()
+                                .limit(1)
+                                .filter(WindowBinder::isQualify)
+                                .toList()),
+                repeatedFields);
         for (RexNode condition : conditions) {
             addWindows(List.of(condition), repeatedFields);
             ExpressionBinder binder = createBinder();

@@ -1,37 +1,44 @@
 package dev.zaffre.sql.binder;
-import static java.util.Objects.requireNonNull;
+
 import static dev.zaffre.sql.logical.Relations.concatenate;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Streams;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.plan.WindowFrame;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.OrderKey;
+import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.parser.Direction;
 import java.util.ArrayList;
 import java.util.Comparator;
-import dev.zaffre.plan.Expression.ColumnReference;
-import dev.zaffre.sql.logical.Relation.OrderKey;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.plan.Expression;
-import dev.zaffre.sql.logical.ColumnRegistry;
 import java.util.LinkedHashMap;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.sql.logical.Relation;
 import java.util.List;
-import dev.zaffre.plan.WindowFrame;
-import dev.zaffre.sql.logical.Relation.Window;
+import java.util.Map;
 import java.util.function.Predicate;
-import dev.zaffre.plan.WindowCall;
-import com.google.common.collect.HashBiMap;
-import dev.zaffre.sql.parser.Direction;
-import com.google.common.collect.Streams;
+import org.jspecify.annotations.Nullable;
 
 /** Collects window functions that do not read each other's results, and creates the relations that evaluate them. */
 final class WindowBuilder {
     /** Fewer partition keys come first, because their exchange serves more; so does the sort of a longer order. */
-    private static final Comparator<Keys> EVALUATION_ORDER = Comparator.comparingInt((Keys keys) -> keys.partition.isEmpty() ? Integer.MAX_VALUE : keys.partition.size()).thenComparingInt(keys -> -keys.order.size());
+    private static final Comparator<Keys> EVALUATION_ORDER = Comparator.comparingInt(
+                    (Keys keys) -> keys.partition.isEmpty() ? Integer.MAX_VALUE : keys.partition.size())
+            .thenComparingInt(keys -> -keys.order.size());
 
     /** PARTITION BY and ORDER BY. */
     record Keys(List<ColumnReference> partition, List<OrderKey> order) {
         Keys {
-            partition = partition.stream().distinct().sorted(Comparator.comparingInt(ColumnReference::index)).toList();
+            partition = partition.stream()
+                    .distinct()
+                    .sorted(Comparator.comparingInt(ColumnReference::index))
+                    .toList();
         }
     }
 
@@ -57,12 +64,18 @@ final class WindowBuilder {
     }
 
     List<OrderKey> addOrder(List<? extends Expression> keys, List<Direction> directions) {
- return Streams.zip(keys.stream(), directions.stream(), (key, direction) -> new OrderKey(addArgument(key), direction.descending(), direction.nullsFirst())).toList();
-}
+        return Streams.zip(
+                        keys.stream(),
+                        directions.stream(),
+                        (key, direction) ->
+                                new OrderKey(addArgument(key), direction.descending(), direction.nullsFirst()))
+                .toList();
+    }
 
-/** Returns the column that will hold the result; equal calls share one. */
+    /** Returns the column that will hold the result; equal calls share one. */
     ColumnReference addCall(Keys keys, WindowCall call) {
-        return results.computeIfAbsent(keys, _ -> HashBiMap.create()).computeIfAbsent(call, _ -> columns.create(call.type()));
+        return results.computeIfAbsent(keys, _ -> HashBiMap.create())
+                .computeIfAbsent(call, _ -> columns.create(call.type()));
     }
 
     /** Adds a function without an argument. */
@@ -80,8 +93,16 @@ final class WindowBuilder {
         Relation relation = Relations.extend(keepsOrder ? input : Relations.removeOrder(input), arguments);
         List<ColumnReference> earlierResults = new ArrayList<>();
         for (Keys keys : results.keySet().stream().sorted(EVALUATION_ORDER).toList()) {
-            Window window = new Window(relation, keys.partition, keys.order, List.of(), requireNonNull(results.get(keys)).inverse(), null);
-            relation = repeatedFields == null ? window : Relations.breakTies(window, concatenate(repeatedFields, earlierResults), columns);
+            Window window = new Window(
+                    relation,
+                    keys.partition,
+                    keys.order,
+                    List.of(),
+                    requireNonNull(results.get(keys)).inverse(),
+                    null);
+            relation = repeatedFields == null
+                    ? window
+                    : Relations.breakTies(window, concatenate(repeatedFields, earlierResults), columns);
             earlierResults.addAll(window.calls().keySet());
         }
         return relation;

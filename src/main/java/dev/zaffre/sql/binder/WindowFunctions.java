@@ -1,33 +1,32 @@
 package dev.zaffre.sql.binder;
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
-import static dev.zaffre.sql.logical.Scalars.test;
-import static dev.zaffre.sql.logical.Scalars.and;
-import static dev.zaffre.sql.logical.Scalars.cast;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
-import static dev.zaffre.sql.logical.Scalars.choose;
-import java.util.Iterator;
-import dev.zaffre.plan.WindowFrame;
-import dev.zaffre.sql.logical.Scalars;
-import java.util.function.Supplier;
-import dev.zaffre.sql.parser.Operation;
-import org.apache.calcite.rex.RexNode;
-import java.util.Set;
-import dev.zaffre.plan.Expression;
-import dev.zaffre.sql.parser.WindowDefinition;
-import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.plan.WindowCall;
-import java.util.List;
-import dev.zaffre.plan.Expression.ColumnReference;
-import java.util.Locale;
+
+import static dev.zaffre.sql.binder.Arithmetic.add;
 import static dev.zaffre.sql.binder.Arithmetic.decrement;
 import static dev.zaffre.sql.binder.Arithmetic.divide;
-import static dev.zaffre.sql.binder.Arithmetic.multiply;
 import static dev.zaffre.sql.binder.Arithmetic.subtract;
-import static dev.zaffre.sql.binder.Arithmetic.add;
+import static dev.zaffre.sql.logical.Scalars.and;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.choose;
+import static dev.zaffre.sql.logical.Scalars.test;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
-import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.plan.WindowFrame;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.WindowDefinition;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.calcite.rex.RexNode;
 
 /** Expresses one window function with the engine's primitives. */
 final class WindowFunctions {
@@ -46,11 +45,16 @@ final class WindowFunctions {
         this.definition = definition;
         this.windows = windows;
         name = definition.name();
-        Iterator<List<RexNode>> operandLists = ExpressionBinder.getOperands(call).stream().map(ExpressionBinder::getOperands).iterator();
+        Iterator<List<RexNode>> operandLists = ExpressionBinder.getOperands(call).stream()
+                .map(ExpressionBinder::getOperands)
+                .iterator();
         arguments = binder.bindAll(operandLists.next());
         filter = and(binder.bindAll(operandLists.next()));
-        List<ColumnReference> partition = binder.bindAll(operandLists.next()).stream().map(windows::addArgument).toList();
-        keys = new WindowBuilder.Keys(partition, windows.addOrder(binder.bindAll(operandLists.next()), definition.directions()));
+        List<ColumnReference> partition = binder.bindAll(operandLists.next()).stream()
+                .map(windows::addArgument)
+                .toList();
+        keys = new WindowBuilder.Keys(
+                partition, windows.addOrder(binder.bindAll(operandLists.next()), definition.directions()));
         List<RexNode> offsets = operandLists.next();
         frameBinder = () -> new FrameBinder(definition, keys.order(), binder, windows).bind(offsets);
     }
@@ -76,7 +80,14 @@ final class WindowFunctions {
             case "nth_value" -> {
                 Functions.requireArgumentCount(name, arguments, 2, 2);
                 Expression value = arguments.getFirst();
-                yield windows.addCall(keys, new WindowCall(WindowCall.Function.NTH_VALUE, windows.addArgument(value), frame, getPositiveLastArgument() - 1, value.type()));
+                yield windows.addCall(
+                        keys,
+                        new WindowCall(
+                                WindowCall.Function.NTH_VALUE,
+                                windows.addArgument(value),
+                                frame,
+                                getPositiveLastArgument() - 1,
+                                value.type()));
             }
             default -> bindRanking();
         };
@@ -86,19 +97,25 @@ final class WindowFunctions {
         if (name.equals("count") && arguments.isEmpty() && filter.equals(Scalars.TRUE)) {
             return countRows(frame);
         }
-        AggregateFunctions.Primitives primitives = (function, value, type) -> addCall(WindowCall.Function.valueOf(function.name()), choose(filter, value), frame, type);
+        AggregateFunctions.Primitives primitives = (function, value, type) ->
+                addCall(WindowCall.Function.valueOf(function.name()), choose(filter, value), frame, type);
         return new AggregateFunctions(primitives, false, false).bind(name, arguments);
     }
 
     private Expression bindRanking() {
         Functions.requireArgumentCount(name, arguments, 0, 0);
         return switch (name) {
-            case "cume_dist" -> divide(cast(countRows(WindowFrame.THROUGH_PEERS), Type.DOUBLE), countRows(WindowFrame.PARTITION));
+            case "cume_dist" ->
+                divide(cast(countRows(WindowFrame.THROUGH_PEERS), Type.DOUBLE), countRows(WindowFrame.PARTITION));
             case "percent_rank" -> {
                 Expression rank = windows.addCount(keys, WindowCall.Function.RANK, WindowFrame.PARTITION);
-                yield divide(cast(decrement(rank), Type.DOUBLE), Functions.bind("greatest", List.of(decrement(countRows(WindowFrame.PARTITION)), toLiteral(1))));
+                yield divide(
+                        cast(decrement(rank), Type.DOUBLE),
+                        Functions.bind("greatest", List.of(decrement(countRows(WindowFrame.PARTITION)), toLiteral(1))));
             }
-            default -> windows.addCount(keys, WindowCall.Function.valueOf(name.toUpperCase(Locale.ROOT)), WindowFrame.PARTITION);
+            default ->
+                windows.addCount(
+                        keys, WindowCall.Function.valueOf(name.toUpperCase(Locale.ROOT)), WindowFrame.PARTITION);
         };
     }
 
@@ -110,33 +127,47 @@ final class WindowFunctions {
         Expression smallSize = divide(countRows(WindowFrame.PARTITION), tileCount);
         Expression largeCount = Operators.bind("%", List.of(countRows(WindowFrame.PARTITION), tileCount));
         Expression largeIndex = divide(rowIndex, add(smallSize, toLiteral(1)));
-        Expression tileIndex = choose(test(ScalarFunction.LESS_THAN, largeIndex, largeCount), largeIndex, divide(subtract(rowIndex, largeCount), smallSize));
+        Expression tileIndex = choose(
+                test(ScalarFunction.LESS_THAN, largeIndex, largeCount),
+                largeIndex,
+                divide(subtract(rowIndex, largeCount), smallSize));
         return add(tileIndex, toLiteral(1));
     }
 
     private Expression bindShift() {
         Functions.requireArgumentCount(name, arguments, 1, 3);
-        long distance = arguments.size() == 1 ? 1 : Functions.requireConstantInteger(arguments.get(1), "The offset of " + name);
+        long distance =
+                arguments.size() == 1 ? 1 : Functions.requireConstantInteger(arguments.get(1), "The offset of " + name);
         boolean leads = name.equals("lead");
         WindowFrame.Bound row = WindowFrame.Bound.ofRowOffset(leads ? distance : -distance);
         WindowFrame frame = new WindowFrame(row, row);
         if (definition.ignoresNulls()) {
             if (distance != 1) {
-                throw createUnsupportedError("With IGNORE NULLS, the offset of " + name + " must be 1, not " + distance);
+                throw createUnsupportedError(
+                        "With IGNORE NULLS, the offset of " + name + " must be 1, not " + distance);
             }
-            frame = leads ? new WindowFrame(row, WindowFrame.Bound.UNBOUNDED) : new WindowFrame(WindowFrame.Bound.UNBOUNDED, row);
+            frame = leads
+                    ? new WindowFrame(row, WindowFrame.Bound.UNBOUNDED)
+                    : new WindowFrame(WindowFrame.Bound.UNBOUNDED, row);
         }
         if (arguments.size() < 3) {
             return selectValue(arguments.getFirst(), frame, leads);
         }
         List<Expression> values = Coercions.unify(List.of(arguments.getFirst(), arguments.getLast()));
-        Expression count = definition.ignoresNulls() ? addCall(WindowCall.Function.COUNT, values.getFirst(), frame, Type.BIGINT) : countRows(frame);
-        return choose(test(ScalarFunction.EQUAL, count, toLiteral(0)), values.getLast(), selectValue(values.getFirst(), frame, leads));
+        Expression count = definition.ignoresNulls()
+                ? addCall(WindowCall.Function.COUNT, values.getFirst(), frame, Type.BIGINT)
+                : countRows(frame);
+        return choose(
+                test(ScalarFunction.EQUAL, count, toLiteral(0)),
+                values.getLast(),
+                selectValue(values.getFirst(), frame, leads));
     }
 
     private Expression selectValue(Expression value, WindowFrame frame, boolean selectsFirst) {
-        WindowCall.Function first = definition.ignoresNulls() ? WindowCall.Function.FIRST_NON_NULL : WindowCall.Function.NTH_VALUE;
-        WindowCall.Function last = definition.ignoresNulls() ? WindowCall.Function.LAST_NON_NULL : WindowCall.Function.LAST_VALUE;
+        WindowCall.Function first =
+                definition.ignoresNulls() ? WindowCall.Function.FIRST_NON_NULL : WindowCall.Function.NTH_VALUE;
+        WindowCall.Function last =
+                definition.ignoresNulls() ? WindowCall.Function.LAST_NON_NULL : WindowCall.Function.LAST_VALUE;
         return addCall(selectsFirst ? first : last, value, frame, value.type());
     }
 

@@ -1,6 +1,4 @@
 package dev.zaffre.sql.logical;
-import dev.zaffre.plan.WindowCall;
-import java.util.stream.Stream;
 
 import static dev.zaffre.plan.Expressions.combineConjuncts;
 import static dev.zaffre.sql.logical.Relations.concatenate;
@@ -16,9 +14,11 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.plan.WindowCall;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,14 +127,23 @@ public sealed interface Relation {
      * @param tieBreakers order the peers, so that each evaluation gives the same results
      * @param rankLimit if present, no row beyond it is read, and the others' results do not depend on those rows
      */
-    record Window(Relation input, List<ColumnReference> partitionKeys, List<OrderKey> order, List<OrderKey> tieBreakers, Map<ColumnReference, WindowCall> calls, @Nullable RankLimit rankLimit) implements Relation {
+    record Window(
+            Relation input,
+            List<ColumnReference> partitionKeys,
+            List<OrderKey> order,
+            List<OrderKey> tieBreakers,
+            Map<ColumnReference, WindowCall> calls,
+            @Nullable RankLimit rankLimit)
+            implements Relation {
         public Window withInput(Relation newInput) {
             return new Window(newInput, partitionKeys, order, tieBreakers, calls, rankLimit);
         }
 
         /** Returns the order in which the functions read the rows. */
         public List<OrderKey> listSortKeys() {
-            return Stream.of(OrderKey.listAscending(partitionKeys), order, tieBreakers).flatMap(List::stream).toList();
+            return Stream.of(OrderKey.listAscending(partitionKeys), order, tieBreakers)
+                    .flatMap(List::stream)
+                    .toList();
         }
     }
 
@@ -157,7 +166,9 @@ public sealed interface Relation {
     /** One column of a sort order. */
     record OrderKey(ColumnReference column, boolean descending, boolean nullsFirst) {
         public static List<OrderKey> listAscending(List<ColumnReference> columns) {
-            return columns.stream().map(column -> new OrderKey(column, false, false)).toList();
+            return columns.stream()
+                    .map(column -> new OrderKey(column, false, false))
+                    .toList();
         }
     }
 

@@ -1,6 +1,4 @@
 package dev.zaffre.sql.logical;
-import dev.zaffre.plan.WindowCall;
-import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.plan.Expressions.findColumns;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
@@ -11,6 +9,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.plan.WindowCall;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Expand;
 import dev.zaffre.sql.logical.Relation.Extend;
@@ -21,6 +20,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relation.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -96,7 +96,7 @@ public final class Relations {
             case Aggregate aggregate -> List.of(aggregate.input());
             case Expand expand -> List.of(expand.input());
             case Sort sort -> List.of(sort.input());
-case Window window -> List.of(window.input());
+            case Window window -> List.of(window.input());
             case Join join -> List.of(join.left(), join.right());
             case Union union -> union.inputs();
         };
@@ -113,7 +113,7 @@ case Window window -> List.of(window.input());
             case Expand expand -> new Expand(mapper.apply(expand.input()), expand.columns(), expand.projectionLists());
             case Sort sort -> new Sort(mapper.apply(sort.input()), sort.order(), sort.offset(), sort.limit());
             case Window window -> window.withInput(mapper.apply(window.input()));
-case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
+            case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
             case Union union ->
                 new Union(union.inputs().stream().map(mapper).toList(), union.columns(), union.inputColumns());
         };
@@ -138,7 +138,7 @@ case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.r
     public static boolean isRepeatable(Relation relation) {
         return !containsNode(relation, node -> switch (node) {
             case Sort sort -> sort.dropsRows();
-case Window _ -> true;
+            case Window _ -> true;
             case Scan scan -> scan.table().lookupKey() != null;
             case Aggregate aggregate ->
                 aggregate.aggregations().entrySet().stream()
@@ -159,11 +159,19 @@ case Window _ -> true;
 
     /** Returns {@code window} with an order that pairs the same results with the same {@code fields} in each evaluation. */
     public static Window breakTies(Window window, List<ColumnReference> fields, ColumnRegistry columns) {
-        List<OrderKey> added = listTieBreakers(window.listSortKeys(), concatenate(fields, listExpressions(window)), columns);
-        return new Window(window.input(), window.partitionKeys(), window.order(), concatenate(window.tieBreakers(), added), window.calls(), window.rankLimit());
+        List<OrderKey> added =
+                listTieBreakers(window.listSortKeys(), concatenate(fields, listExpressions(window)), columns);
+        return new Window(
+                window.input(),
+                window.partitionKeys(),
+                window.order(),
+                concatenate(window.tieBreakers(), added),
+                window.calls(),
+                window.rankLimit());
     }
 
-    private static List<OrderKey> listTieBreakers(List<OrderKey> order, List<? extends Expression> fields, ColumnRegistry columns) {
+    private static List<OrderKey> listTieBreakers(
+            List<OrderKey> order, List<? extends Expression> fields, ColumnRegistry columns) {
         BitSet orderedIds = findIds(order.stream().map(OrderKey::column).toList());
         return OrderKey.listAscending(columns.list(subtract(findIds(fields), orderedIds)).stream()
                 .filter(column -> {
@@ -187,7 +195,8 @@ case Window _ -> true;
                         findIds(aggregate.aggregations().keySet()));
             case Expand expand -> findIds(expand.columns());
             case Sort sort -> findOutputs(sort.input());
-case Window window -> unite(findOutputs(window.input()), findIds(window.calls().keySet()));
+            case Window window ->
+                unite(findOutputs(window.input()), findIds(window.calls().keySet()));
             case Union union -> findIds(union.columns());
             case Join join -> {
                 BitSet outputs = findOutputs(join.left());
@@ -213,7 +222,11 @@ case Window window -> unite(findOutputs(window.input()), findIds(window.calls().
             case Expand expand ->
                 expand.projectionLists().stream().flatMap(List::stream).toList();
             case Sort sort -> sort.order().stream().map(OrderKey::column).toList();
-case Window window -> Stream.concat(window.listSortKeys().stream().map(OrderKey::column), window.calls().values().stream().flatMap(WindowCall::listColumns)).toList();
+            case Window window ->
+                Stream.concat(
+                                window.listSortKeys().stream().map(OrderKey::column),
+                                window.calls().values().stream().flatMap(WindowCall::listColumns))
+                        .toList();
             case Union union ->
                 union.inputColumns().stream().flatMap(List::stream).toList();
         };

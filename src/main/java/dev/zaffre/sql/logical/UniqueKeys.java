@@ -1,5 +1,4 @@
 package dev.zaffre.sql.logical;
-import dev.zaffre.sql.logical.Relation.Window;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relation.Window;
 import java.util.Comparator;
 import java.util.List;
 
@@ -46,7 +46,7 @@ public record UniqueKeys(Catalog catalog) {
             case Filter filter -> isUnique(filter.input(), columns);
             case Extend extend -> isUnique(extend.input(), columns);
             case Window window -> isUnique(window.input(), columns);
-case Aggregate aggregate -> columns.containsAll(aggregate.keys());
+            case Aggregate aggregate -> columns.containsAll(aggregate.keys());
             case Sort sort -> sort.limit() <= 1 || isUnique(sort.input(), columns);
             case Join join -> !join.kind().emitsRightColumns() && isUnique(join.left(), columns);
             case Expand _, Union _ -> false;

@@ -1,6 +1,4 @@
 package dev.zaffre.sql.optimizer;
-import dev.zaffre.sql.logical.Relation.RankLimit;
-import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Scalars.isCall;
 
@@ -25,10 +23,12 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.RankLimit;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.time.LocalDate;
@@ -138,7 +138,7 @@ public final class Estimator {
             case Filter filter -> estimateRowCount(filter.input()) * estimateSelectivity(filter.conjuncts());
             case Extend extend -> estimateRowCount(extend.input());
             case Window window -> estimateWindow(window);
-case Expand expand ->
+            case Expand expand ->
                 estimateRowCount(expand.input()) * expand.projectionLists().size();
             case Aggregate aggregate -> estimateGroupCount(aggregate.input(), aggregate.keys());
             case Sort sort -> Math.min(estimateRowCount(sort.input()), (double) sort.limit());
@@ -158,7 +158,11 @@ case Expand expand ->
     private double estimateWindow(Window window) {
         double rowCount = estimateRowCount(window.input());
         RankLimit limit = window.rankLimit();
-        return limit == null ? rowCount : Math.min(rowCount, (double) limit.maxRank() * estimateGroupCount(window.input(), window.partitionKeys()));
+        return limit == null
+                ? rowCount
+                : Math.min(
+                        rowCount,
+                        (double) limit.maxRank() * estimateGroupCount(window.input(), window.partitionKeys()));
     }
 
     private double estimateScan(Scan scan) {

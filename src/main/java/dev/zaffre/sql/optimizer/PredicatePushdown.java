@@ -1,11 +1,4 @@
 package dev.zaffre.sql.optimizer;
-import dev.zaffre.sql.logical.Relation.RankLimit;
-import dev.zaffre.plan.Expression.Call;
-import java.util.Set;
-import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.plan.WindowCall;
-import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.FALSE;
@@ -15,7 +8,11 @@ import static dev.zaffre.sql.logical.Scalars.readsOnly;
 
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.WindowCall;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.Relation;
@@ -24,9 +21,11 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.RankLimit;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
+import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
@@ -35,12 +34,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Moves each conjunct to the lowest node that can evaluate it, and simplifies the joins that it passes. */
 final class PredicatePushdown {
-    private static final Set<ScalarFunction> UPPER_BOUNDS = Set.of(ScalarFunction.EQUAL, ScalarFunction.LESS_THAN, ScalarFunction.LESS_THAN_OR_EQUAL);
+    private static final Set<ScalarFunction> UPPER_BOUNDS =
+            Set.of(ScalarFunction.EQUAL, ScalarFunction.LESS_THAN, ScalarFunction.LESS_THAN_OR_EQUAL);
 
-private final ColumnRegistry columns;
+    private final ColumnRegistry columns;
     private final ImpliedFilters impliedFilters;
 
     PredicatePushdown(ColumnRegistry columns, Estimator estimator) {
@@ -63,8 +64,9 @@ private final ColumnRegistry columns;
                         extend.assignments());
             case Sort sort when sort.limit() == 0 -> Relations.createEmpty(sort, columns);
             case Sort sort when !sort.dropsRows() -> Relations.mapInputs(sort, input -> push(input, conjuncts));
-            case Aggregate aggregate when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
-case Window window -> pushOnKeys(limitRanks(window, conjuncts), window.partitionKeys(), conjuncts);
+            case Aggregate aggregate
+            when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
+            case Window window -> pushOnKeys(limitRanks(window, conjuncts), window.partitionKeys(), conjuncts);
             case Union union -> pushIntoUnion(union, conjuncts);
             case Join join -> pushIntoJoin(join, conjuncts);
             default -> stop(relation, conjuncts);
@@ -87,8 +89,15 @@ case Window window -> pushOnKeys(limitRanks(window, conjuncts), window.partition
                     && conjunct instanceof Call comparison
                     && UPPER_BOUNDS.contains(comparison.function())
                     && ((Literal) comparison.arguments().getLast()).getValue() instanceof Long maxRank) {
-                RankLimit limit = new RankLimit(Math.max(1, maxRank), ranking.function() == WindowCall.Function.DENSE_RANK);
-                return new Window(window.input(), window.partitionKeys(), window.order(), window.tieBreakers(), window.calls(), limit);
+                RankLimit limit =
+                        new RankLimit(Math.max(1, maxRank), ranking.function() == WindowCall.Function.DENSE_RANK);
+                return new Window(
+                        window.input(),
+                        window.partitionKeys(),
+                        window.order(),
+                        window.tieBreakers(),
+                        window.calls(),
+                        limit);
             }
         }
         return window;

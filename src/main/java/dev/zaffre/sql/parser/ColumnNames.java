@@ -51,8 +51,8 @@ final class ColumnNames {
                 yield operandName.equals(ANONYMOUS) ? cast.target().name() : operandName;
             }
             case Operation.Aggregate aggregate -> aggregate.name();
-case Operation.Window window -> window.definition().name();
-case Operation.Named named
+            case Operation.Window window -> window.definition().name();
+            case Operation.Named named
             when !OPERATOR_NAME.matcher(named.name()).matches() -> named.name().replace(" from", "");
             case null, default -> ANONYMOUS;
         };

@@ -38,7 +38,7 @@ final class DialectRewriter {
     private static final class Group {
         final String functionName;
         boolean hasWindowClause;
-boolean hasSeparator;
+        boolean hasSeparator;
         boolean lacksFrom;
         int chainLength;
 
@@ -130,14 +130,16 @@ boolean hasSeparator;
         switch (token.text()) {
             case "(" -> {
                 boolean isSeparatedByIn = groups.getFirst().functionName.equals("position");
-                openGroup(findGroupName(), token); emit("(", token);
+                openGroup(findGroupName(), token);
+                emit("(", token);
                 if (peek(-2).is("in") && !isSeparatedByIn) {
                     rewriteLiteralList();
                 }
             }
             case ")" -> {
                 boolean precedesSelectList = groups.getFirst().functionName.equals(Operation.DISTINCT_ON);
-closeGroup(token); emit(precedesSelectList ? ")," : ")", token);
+                closeGroup(token);
+                emit(precedesSelectList ? ")," : ")", token);
             }
             case "::" -> emitCast(readTypeName(), token);
             case "!=" -> emit("<>", token);
@@ -184,13 +186,13 @@ closeGroup(token); emit(precedesSelectList ? ")," : ")", token);
             return;
         }
         Group group = groups.getFirst();
-boolean isFrameKeyword = group.functionName.equals("over") && Keywords.isFrameKeyword(previous, word, peek(0));
-if (!isFrameKeyword && !Keywords.isKeyword(previous, word, peek(0))) {
+        boolean isFrameKeyword = group.functionName.equals("over") && Keywords.isFrameKeyword(previous, word, peek(0));
+        if (!isFrameKeyword && !Keywords.isKeyword(previous, word, peek(0))) {
             emitName(word.text(), word);
             return;
         }
         supplyFromClause(previous, word);
-group.hasWindowClause |= word.is("window");
+        group.hasWindowClause |= word.is("window");
         if (word.is("case")) {
             openGroup("", word);
         } else if (word.is("end")) {
@@ -202,7 +204,9 @@ group.hasWindowClause |= word.is("window");
     /** Calcite accepts WHERE and the later clauses of a SELECT only after FROM. */
     private void supplyFromClause(Token previous, Token keyword) {
         Group group = groups.getFirst();
-        if (group.lacksFrom && keyword.isAnyOf("where", "group", "having", "window", "qualify") && !previous.is("within")) {
+        if (group.lacksFrom
+                && keyword.isAnyOf("where", "group", "having", "window", "qualify")
+                && !previous.is("within")) {
             emit("from (values (true))", keyword);
             group.lacksFrom = false;
         } else if (keyword.is("select") || (keyword.is("from") && !previous.is("distinct"))) {
@@ -224,7 +228,7 @@ group.hasWindowClause |= word.is("window");
             case "extract from", "substring from", "position in" -> emit(",", word);
             case "substring for" -> emit(group.hasSeparator ? "," : ", 1,", word);
             case "string_agg order" -> emit(") within group (order", word);
-case "trim from" -> emit(",", word);
+            case "trim from" -> emit(",", word);
             default -> {
                 return false;
             }

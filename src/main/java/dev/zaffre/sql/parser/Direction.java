@@ -1,8 +1,9 @@
 package dev.zaffre.sql.parser;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlCall;
+
 import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
 
 /** The direction of an item of ORDER BY. */
 public record Direction(boolean descending, boolean nullsFirst) {
@@ -11,7 +12,8 @@ public record Direction(boolean descending, boolean nullsFirst) {
     static Direction of(SqlNode item) {
         return switch (item.getKind()) {
             case DESCENDING -> new Direction(true, true);
-            case NULLS_FIRST, NULLS_LAST -> new Direction(of(((SqlCall) item).operand(0)).descending, item.getKind() == SqlKind.NULLS_FIRST);
+            case NULLS_FIRST, NULLS_LAST ->
+                new Direction(of(((SqlCall) item).operand(0)).descending, item.getKind() == SqlKind.NULLS_FIRST);
             default -> new Direction(false, false);
         };
     }

@@ -1,7 +1,4 @@
 package dev.zaffre.sql.parser;
-import org.apache.calcite.sql.SqlUnresolvedFunction;
-import org.apache.calcite.sql.SqlWith;
-import org.apache.calcite.sql.SqlSelect;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +21,9 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.fun.SqlCase;
 
 /** Replaces every operator, function and literal of a parsed expression with an opaque one. */
@@ -33,15 +33,19 @@ final class ExpressionNormalizer {
 
     private final RewrittenSql source;
     private final ColumnNames columnNames;
-private final FunctionNames functionNames;
+    private final FunctionNames functionNames;
     private final UnaryOperator<SqlNode> queryNormalizer;
     private final Map<Operation, OpaqueFunction> constants = new HashMap<>();
     private List<SqlNode> namedWindows = List.of();
-private int depth;
+    private int depth;
     private int nodeCount;
 
-    ExpressionNormalizer(RewrittenSql source, ColumnNames columnNames, FunctionNames functionNames, UnaryOperator<SqlNode> queryNormalizer) {
-this.functionNames = functionNames;
+    ExpressionNormalizer(
+            RewrittenSql source,
+            ColumnNames columnNames,
+            FunctionNames functionNames,
+            UnaryOperator<SqlNode> queryNormalizer) {
+        this.functionNames = functionNames;
         this.source = source;
         this.columnNames = columnNames;
         this.queryNormalizer = queryNormalizer;
@@ -65,7 +69,8 @@ this.functionNames = functionNames;
     static boolean containsOperation(SqlNode expression, Class<? extends Operation> kind) {
         return expression instanceof SqlCall call
                 && !call.isA(SqlKind.QUERY)
-                && (kind.isInstance(Operation.find(call.getOperator())) || call.getOperandList().stream().anyMatch(operand -> containsOperation(operand, kind)));
+                && (kind.isInstance(Operation.find(call.getOperator()))
+                        || call.getOperandList().stream().anyMatch(operand -> containsOperation(operand, kind)));
     }
 
     /** Normalizes an expression in a position where Calcite requires a BOOLEAN. */
@@ -128,12 +133,12 @@ this.functionNames = functionNames;
                             .createError(ErrorCode.INVALID_SQL, "FILTER requires an aggregate function");
                 }
                 SqlNode condition = normalizeCondition(call.operand(1));
-WindowNormalizer.refuseWindows(condition, "FILTER", source);
-yield call.getOperator().createCall(call.getParserPosition(), aggregate, condition);
+                WindowNormalizer.refuseWindows(condition, "FILTER", source);
+                yield call.getOperator().createCall(call.getParserPosition(), aggregate, condition);
             }
             case OVER -> new WindowNormalizer(source, this, namedWindows).normalize(call);
-case WITHIN_GROUP -> normalizeAggregate(call.operand(0), call.<SqlNodeList>operand(1));
-case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
+            case WITHIN_GROUP -> normalizeAggregate(call.operand(0), call.<SqlNodeList>operand(1));
+            case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
             case LITERAL_CHAIN -> throw source.getToken(call.operand(1)).createSyntaxError();
             case PLUS, MINUS, TIMES, DIVIDE, MOD ->
                 createArithmetic(
@@ -187,7 +192,8 @@ case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
 
     private SqlNode normalizeFunction(String name, SqlCall call) {
         if (Operation.WINDOW_NAMES.contains(name)) {
-            throw source.getPosition(call).createError(ErrorCode.INVALID_SQL, "The function " + name + " requires OVER");
+            throw source.getPosition(call)
+                    .createError(ErrorCode.INVALID_SQL, "The function " + name + " requires OVER");
         }
         if (Operation.AGGREGATE_NAMES.contains(name) || call.getFunctionQuantifier() != null) {
             return normalizeAggregate(call, List.of());
@@ -201,7 +207,8 @@ case IN, NOT_IN, SOME, ALL -> normalizeQuantifiedComparison(name, call);
     private SqlNode normalizeAggregate(SqlCall call, List<SqlNode> order) {
         List<SqlNode> operands = new ArrayList<>(normalizeArguments(call));
         if (!Operation.AGGREGATE_NAMES.contains(getName(call))) {
-            throw source.getPosition(call).createError(ErrorCode.INVALID_SQL, "The function " + getName(call) + " is not an aggregate");
+            throw source.getPosition(call)
+                    .createError(ErrorCode.INVALID_SQL, "The function " + getName(call) + " is not an aggregate");
         }
         operands.addAll(normalizeOrderKeys(order));
         operands.forEach(operand -> WindowNormalizer.refuseWindows(operand, "an aggregate", source));

@@ -1,10 +1,11 @@
 package dev.zaffre.sql.parser;
-import java.util.Set;
-import java.util.function.ToIntFunction;
+
+import com.google.common.collect.Sets;
+import dev.zaffre.common.ErrorCode;
 import java.util.Comparator;
 import java.util.Optional;
-import dev.zaffre.common.ErrorCode;
-import com.google.common.collect.Sets;
+import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** The functions that SQL can call. The parser checks them, because it takes an unknown aggregate for a scalar function. */
@@ -17,7 +18,12 @@ public final class FunctionNames {
 
     void requireKnown(String name, Position position) {
         if (!names.contains(name)) {
-            throw position.createError(ErrorCode.INVALID_SQL, "Unknown function '" + name + "'" + findNearestName(name).map("; did you mean '%s'?"::formatted).orElse(""));
+            throw position.createError(
+                    ErrorCode.INVALID_SQL,
+                    "Unknown function '" + name + "'"
+                            + findNearestName(name)
+                                    .map("; did you mean '%s'?"::formatted)
+                                    .orElse(""));
         }
     }
 
@@ -30,5 +36,4 @@ public final class FunctionNames {
                         !candidate.contains(" ") && computeDistance.applyAsInt(candidate) <= name.length() / 2)
                 .min(Comparator.comparingInt(computeDistance).thenComparing(Comparator.naturalOrder()));
     }
-
-    }
+}

@@ -28,12 +28,17 @@ final class Keywords {
         return switch (word.text()) {
             case "left", "right" -> !next.is("(");
             case "by" -> previous.isAnyOf("group", "order", "partition");
-case "over" -> previous.isAnyOf(")", "nulls") && (next.is("(") || isUnreservedName(next));
-case "within" -> previous.is(")") && next.is("group");
-case "partition" -> next.is("by");
-case "window" -> endsOperand(previous) && isUnreservedName(next);
-case "qualify" -> endsOperand(previous) && (isUnreservedName(next) || next.isLiteral() || next.kind() == Token.Kind.PARAMETER || next.isAnyOf("(", "-", "not", "case", "true", "false"));
-case "ignore", "respect" -> previous.is(")") && next.is("nulls");
+            case "over" -> previous.isAnyOf(")", "nulls") && (next.is("(") || isUnreservedName(next));
+            case "within" -> previous.is(")") && next.is("group");
+            case "partition" -> next.is("by");
+            case "window" -> endsOperand(previous) && isUnreservedName(next);
+            case "qualify" ->
+                endsOperand(previous)
+                        && (isUnreservedName(next)
+                                || next.isLiteral()
+                                || next.kind() == Token.Kind.PARAMETER
+                                || next.isAnyOf("(", "-", "not", "case", "true", "false"));
+            case "ignore", "respect" -> previous.is(")") && next.is("nulls");
             case "values", "exists", "rollup", "cube" -> next.is("(");
             case "filter" -> previous.is(")") && next.is("(");
             case "grouping" -> next.is("sets");
@@ -53,7 +58,10 @@ case "ignore", "respect" -> previous.is(")") && next.is("nulls");
     /** Returns whether {@code word}, directly inside the parentheses of a window, is a keyword of its frame. */
     static boolean isFrameKeyword(Token previous, Token word, Token next) {
         return switch (word.text()) {
-            case "rows", "range" -> next.isAnyOf("between", "unbounded", "current", "interval", "(") || next.isLiteral() || next.kind() == Token.Kind.PARAMETER;
+            case "rows", "range" ->
+                next.isAnyOf("between", "unbounded", "current", "interval", "(")
+                        || next.isLiteral()
+                        || next.kind() == Token.Kind.PARAMETER;
             case "unbounded" -> next.isAnyOf("preceding", "following");
             case "preceding", "following" -> endsOperand(previous);
             case "current" -> next.is("row");
@@ -63,25 +71,34 @@ case "ignore", "respect" -> previous.is(")") && next.is("nulls");
     }
 
     private static boolean isUnreservedName(Token token) {
-        return token.kind() == Token.Kind.QUOTED_NAME || (token.kind() == Token.Kind.WORD && !RESERVED.contains(token.text()) && !token.is("by"));
+        return token.kind() == Token.Kind.QUOTED_NAME
+                || (token.kind() == Token.Kind.WORD && !RESERVED.contains(token.text()) && !token.is("by"));
     }
 
     private static boolean endsOperand(Token token) {
-        return isUnreservedName(token) || token.isLiteral() || token.kind() == Token.Kind.PARAMETER || token.isAnyOf(")", "end", "null", "true", "false", "asc", "desc");
+        return isUnreservedName(token)
+                || token.isLiteral()
+                || token.kind() == Token.Kind.PARAMETER
+                || token.isAnyOf(")", "end", "null", "true", "false", "asc", "desc");
     }
 
     private static @Nullable String findUnsupportedFeature(Token previous, Token word, Token next) {
         return switch (word.text()) {
-case "recursive" -> previous.is("with") ? "WITH RECURSIVE is" : null;
-            case "groups" -> next.isAnyOf("unbounded", "current") || next.kind() == Token.Kind.NUMBER || (next.is("between") && endsOperand(previous)) ? "GROUPS frames are" : null;
-case "exclude" -> previous.isAnyOf("preceding", "following", "row") ? "EXCLUDE in a frame is" : null;
+            case "recursive" -> previous.is("with") ? "WITH RECURSIVE is" : null;
+            case "groups" ->
+                next.isAnyOf("unbounded", "current")
+                                || next.kind() == Token.Kind.NUMBER
+                                || (next.is("between") && endsOperand(previous))
+                        ? "GROUPS frames are"
+                        : null;
+            case "exclude" -> previous.isAnyOf("preceding", "following", "row") ? "EXCLUDE in a frame is" : null;
             case "similar" -> next.is("to") ? "SIMILAR TO is" : null;
             case "ties" -> previous.is("with") && !next.is("as") ? "FETCH WITH TIES is" : null;
             case "zone" -> previous.is("time") ? "Time zones are" : null;
             case "lateral", "tablesample", "collate", "array", "into" ->
                 word.text().toUpperCase(Locale.ROOT) + " is";
             case "array_agg" -> next.is("(") ? "Arrays are" : null;
-default -> null;
+            default -> null;
         };
     }
 }

@@ -75,9 +75,9 @@ final class MergedColumns {
             select.setHaving(resolve(select.getHaving(), columns));
         }
         if (select.getQualify() != null) {
-select.setQualify(resolve(select.getQualify(), columns));
-}
-if (select.getOrderList() != null) {
+            select.setQualify(resolve(select.getQualify(), columns));
+        }
+        if (select.getOrderList() != null) {
             select.setOrderBy(QueryNormalizer.mapList(
                     select.getOrderList(),
                     key -> NameValidator.mapInputOrderKey(key, select, input -> resolve(input, columns))));

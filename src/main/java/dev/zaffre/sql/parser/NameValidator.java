@@ -1,6 +1,4 @@
 package dev.zaffre.sql.parser;
-import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.SqlLiteral;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,8 +15,10 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -76,8 +76,8 @@ final class NameValidator extends SqlValidatorImpl {
     protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
         MergedColumns.rewrite(select, this, source, columnNames);
         expandStars(select);
-expandGroupByAll(select);
-new WindowFilters(select, this, source).moveIntoCondition();
+        expandGroupByAll(select);
+        new WindowFilters(select, this, source).moveIntoCondition();
         super.validateSelect(select, targetRowType);
     }
 
@@ -120,25 +120,27 @@ new WindowFilters(select, this, source).moveIntoCondition();
             select.setGroupBy(QueryNormalizer.mapList(keys, key -> resolveNames(key, select)));
         }
         super.validateGroupClause(select);
-if (select.getGroup() != null) {
- select.getGroup().forEach(key -> WindowNormalizer.refuseWindows(key, "GROUP BY", source));
-}
-}
+        if (select.getGroup() != null) {
+            select.getGroup().forEach(key -> WindowNormalizer.refuseWindows(key, "GROUP BY", source));
+        }
+    }
 
-/** Replaces GROUP BY ALL with the ordinals of the select items that read a column, and have no aggregate or window. */
-private static void expandGroupByAll(SqlSelect select) {
- SqlNodeList keys = select.getGroup();
- if (keys == null || keys.isEmpty() || !OpaqueFunction.hasName(keys.getFirst(), Operation.GROUP_BY_ALL)) {
-   return;
- }
- keys.clear();
- SqlNodeList items = select.getSelectList();
- for (int index = 0; index < items.size(); index++) {
-   SqlNode value = SqlUtil.stripAs(items.get(index));
-   if (listNamesAndSubqueries(value).findAny().isPresent() && !ExpressionNormalizer.containsOperation(value, Operation.Aggregate.class) && !ExpressionNormalizer.containsOperation(value, Operation.Window.class)) {
-     keys.add(SqlLiteral.createExactNumeric(String.valueOf(index + 1), value.getParserPosition()));
-   }
- }
+    /** Replaces GROUP BY ALL with the ordinals of the select items that read a column, and have no aggregate or window. */
+    private static void expandGroupByAll(SqlSelect select) {
+        SqlNodeList keys = select.getGroup();
+        if (keys == null || keys.isEmpty() || !OpaqueFunction.hasName(keys.getFirst(), Operation.GROUP_BY_ALL)) {
+            return;
+        }
+        keys.clear();
+        SqlNodeList items = select.getSelectList();
+        for (int index = 0; index < items.size(); index++) {
+            SqlNode value = SqlUtil.stripAs(items.get(index));
+            if (listNamesAndSubqueries(value).findAny().isPresent()
+                    && !ExpressionNormalizer.containsOperation(value, Operation.Aggregate.class)
+                    && !ExpressionNormalizer.containsOperation(value, Operation.Window.class)) {
+                keys.add(SqlLiteral.createExactNumeric(String.valueOf(index + 1), value.getParserPosition()));
+            }
+        }
     }
 
     @Override

@@ -43,10 +43,10 @@ final class OpaqueFunction extends SqlFunction {
     }
 
     static boolean hasName(SqlNode node, String name) {
- return node instanceof SqlCall call && call.getOperator().getName().equals(name);
-}
+        return node instanceof SqlCall call && call.getOperator().getName().equals(name);
+    }
 
-/** Returns the type that Calcite sees for every column and every value. */
+    /** Returns the type that Calcite sees for every column and every value. */
     static RelDataType createValueType(RelDataTypeFactory typeFactory) {
         return typeFactory.createTypeWithNullability(typeFactory.createSqlType(SqlTypeName.ANY), true);
     }

@@ -35,14 +35,17 @@ public sealed interface Operation {
     /** The name of the group key that stands for GROUP BY ALL. */
     String GROUP_BY_ALL = "?all";
 
-    Set<String> AGGREGATE_NAMES = Set.of(("count sum min max avg any_value arbitrary bool_and bool_or every grouping count_if"
-                    + " stddev stddev_samp stddev_pop variance var_samp var_pop corr covar_samp covar_pop regr_slope regr_intercept"
-                    + " approx_distinct approx_count_distinct median percentile_cont percentile_disc quantile_cont quantile_disc"
-                    + " approx_percentile mode string_agg listagg min_by max_by")
-            .split(" "));
+    Set<String> AGGREGATE_NAMES =
+            Set.of(("count sum min max avg any_value arbitrary bool_and bool_or every grouping count_if"
+                            + " stddev stddev_samp stddev_pop variance var_samp var_pop corr covar_samp covar_pop regr_slope regr_intercept"
+                            + " approx_distinct approx_count_distinct median percentile_cont percentile_disc quantile_cont quantile_disc"
+                            + " approx_percentile mode string_agg listagg min_by max_by")
+                    .split(" "));
 
     /** The functions that require OVER. */
-    Set<String> WINDOW_NAMES = Set.of("row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value".split(" "));
+    Set<String> WINDOW_NAMES =
+            Set.of("row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value"
+                    .split(" "));
 
     /** A literal whose value is in the token at {@code lineNumber}. */
     record Placeholder(int lineNumber) implements Operation {}

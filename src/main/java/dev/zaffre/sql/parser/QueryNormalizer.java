@@ -1,10 +1,10 @@
 package dev.zaffre.sql.parser;
-import java.util.ArrayList;
-import java.util.List;
 
 import dev.zaffre.common.ErrorCode;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.JoinType;
@@ -29,8 +29,8 @@ final class QueryNormalizer {
     private static final int MAX_GROUPING_SET_COUNT = 256;
     private static final int MAX_WITH_QUERY_COUNT = 128;
 
-/** The operand of a SELECT that holds its WINDOW clause. */
-private static final int WINDOW_CLAUSE_INDEX = 6;
+    /** The operand of a SELECT that holds its WINDOW clause. */
+    private static final int WINDOW_CLAUSE_INDEX = 6;
 
     private final RewrittenSql source;
     private final ColumnNames columnNames;
@@ -109,9 +109,13 @@ private static final int WINDOW_CLAUSE_INDEX = 6;
             windowFilters.add(expressions.normalizeCondition(select.getQualify()));
         }
         if (items.getFirst() instanceof SqlCall keys && OpaqueFunction.hasName(keys, Operation.DISTINCT_ON)) {
-            windowFilters.add(OpaqueFunction.createCall(Operation.DISTINCT_ON, items.removeFirst(), keys.getOperandList().stream().map(this::normalizeKey).toList()));
+            windowFilters.add(OpaqueFunction.createCall(
+                    Operation.DISTINCT_ON,
+                    items.removeFirst(),
+                    keys.getOperandList().stream().map(this::normalizeKey).toList()));
         }
-        copy.setQualify(windowFilters.isEmpty() ? null : OpaqueFunction.createCall(Operation.LIST, select, windowFilters));
+        copy.setQualify(
+                windowFilters.isEmpty() ? null : OpaqueFunction.createCall(Operation.LIST, select, windowFilters));
         copy.setOperand(WINDOW_CLAUSE_INDEX, new SqlNodeList(select.getParserPosition()));
         copy.setSelectList(mapList(items, item -> normalizeSelectItem(item, aliases)));
         if (select.getFrom() != null) {
@@ -120,8 +124,11 @@ private static final int WINDOW_CLAUSE_INDEX = 6;
         if (select.getWhere() != null) {
             copy.setWhere(expressions.normalizeCondition(select.getWhere()));
         }
-        if (select.getGroup() != null && select.getGroup().size() == 1 && OpaqueFunction.hasName(select.getGroup().getFirst(), Operation.GROUP_BY_ALL)) {
-            copy.setGroupBy(SqlNodeList.of(OpaqueFunction.createCall(Operation.GROUP_BY_ALL, select.getGroup(), List.of())));
+        if (select.getGroup() != null
+                && select.getGroup().size() == 1
+                && OpaqueFunction.hasName(select.getGroup().getFirst(), Operation.GROUP_BY_ALL)) {
+            copy.setGroupBy(
+                    SqlNodeList.of(OpaqueFunction.createCall(Operation.GROUP_BY_ALL, select.getGroup(), List.of())));
         } else if (select.getGroup() != null) {
             checkLimit(
                     select.getGroup(),

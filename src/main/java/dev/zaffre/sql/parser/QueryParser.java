@@ -78,18 +78,22 @@ public final class QueryParser {
     private final CalciteSchema rootSchema = CalciteSchema.createRootSchema(false, false);
 
     private final List<TableNames> names;
-private final FunctionNames functionNames;
+    private final FunctionNames functionNames;
     private final Map<String, TableSchema> tablesByName = new HashMap<>();
 
-    public QueryParser(List<TableSchema> tables, FunctionNames functionNames) { this(tables, functionNames,
+    public QueryParser(List<TableSchema> tables, FunctionNames functionNames) {
+        this(
+                tables,
+                functionNames,
                 CacheBuilder.newBuilder()
                         .maximumSize(CACHED_TREE_COUNT)
                         .softValues()
                         .build());
     }
 
-    private QueryParser(List<TableSchema> tables, FunctionNames functionNames, Cache<List<RewrittenSql.Line>, Tree> trees) {
-this.functionNames = functionNames;
+    private QueryParser(
+            List<TableSchema> tables, FunctionNames functionNames, Cache<List<RewrittenSql.Line>, Tree> trees) {
+        this.functionNames = functionNames;
         this.trees = trees;
         tables.forEach(table -> tablesByName.put(table.name(), table));
         names = listNames(tables);
@@ -99,7 +103,9 @@ this.functionNames = functionNames;
 
     /** Returns a parser for {@code tables}, which keeps the cached trees if only versions and statistics have changed. */
     public QueryParser withTables(List<TableSchema> tables) {
-        return names.equals(listNames(tables)) ? new QueryParser(tables, functionNames, trees) : new QueryParser(tables, functionNames);
+        return names.equals(listNames(tables))
+                ? new QueryParser(tables, functionNames, trees)
+                : new QueryParser(tables, functionNames);
     }
 
     /** Throws DATA_CORRUPT if the files of {@code table} could not be imported. */
@@ -138,7 +144,8 @@ this.functionNames = functionNames;
                 rootSchema, List.of(SCHEMA_NAME), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
         SqlValidator validator = new NameValidator(catalogReader, source, columnNames);
         try {
-            SqlNode query = validator.validate(new QueryNormalizer(source, columnNames, functionNames).normalize(parseText(source)));
+            SqlNode query = validator.validate(
+                    new QueryNormalizer(source, columnNames, functionNames).normalize(parseText(source)));
             RelationConverter converter = new RelationConverter(validator, catalogReader);
             return new Tree(converter.convert(query), converter.getRepeatedNodes(), columnNames.listNames(query));
         } catch (CalciteContextException e) {

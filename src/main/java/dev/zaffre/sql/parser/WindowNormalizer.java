@@ -1,14 +1,15 @@
 package dev.zaffre.sql.parser;
-import org.apache.calcite.sql.SqlSelectKeyword;
-import org.apache.calcite.sql.SqlWindow;
-import org.apache.calcite.sql.SqlKind;
+
+import dev.zaffre.common.ErrorCode;
 import java.util.ArrayList;
-import org.apache.calcite.sql.SqlNode;
+import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
-import java.util.List;
-import dev.zaffre.common.ErrorCode;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelectKeyword;
+import org.apache.calcite.sql.SqlWindow;
 
 /**
  * Turns a window function into an opaque scalar one. Calcite then resolves and groups its operands like any others, and
@@ -20,7 +21,8 @@ record WindowNormalizer(RewrittenSql source, ExpressionNormalizer expressions, L
     /** Refuses a normalized {@code expression} of the clause {@code clauseName} if it has a window function. */
     static void refuseWindows(SqlNode expression, String clauseName, RewrittenSql source) {
         if (ExpressionNormalizer.containsOperation(expression, Operation.Window.class)) {
-            throw source.getPosition(expression).createError(ErrorCode.INVALID_SQL, "Window functions are not allowed in " + clauseName);
+            throw source.getPosition(expression)
+                    .createError(ErrorCode.INVALID_SQL, "Window functions are not allowed in " + clauseName);
         }
     }
 
@@ -36,8 +38,12 @@ record WindowNormalizer(RewrittenSql source, ExpressionNormalizer expressions, L
             function = function.operand(0);
         }
         SqlLiteral quantifier = function.getFunctionQuantifier();
-        if (function.getKind() == SqlKind.WITHIN_GROUP || (quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT)) {
-            throw source.getPosition(over).createError(ErrorCode.UNSUPPORTED, "An aggregate with DISTINCT or its own order is not supported with OVER");
+        if (function.getKind() == SqlKind.WITHIN_GROUP
+                || (quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT)) {
+            throw source.getPosition(over)
+                    .createError(
+                            ErrorCode.UNSUPPORTED,
+                            "An aggregate with DISTINCT or its own order is not supported with OVER");
         }
         SqlWindow window = resolveWindow(over.operand(1), namedWindows);
         SqlNode start = window.getLowerBound();
@@ -50,8 +56,14 @@ record WindowNormalizer(RewrittenSql source, ExpressionNormalizer expressions, L
                 window.isRows(),
                 start == null ? WindowDefinition.Bound.UNBOUNDED_PRECEDING : readBound(start, offsets),
                 end == null ? WindowDefinition.Bound.CURRENT_ROW : readBound(end, offsets));
-        List<List<SqlNode>> operandLists = List.of(expressions.normalizeArguments(function), filter, expressions.normalizeAll(window.getPartitionList()), expressions.normalizeOrderKeys(window.getOrderList()), offsets);
-        operandLists.forEach(operands -> operands.forEach(operand -> refuseWindows(operand, "another window function", source)));
+        List<List<SqlNode>> operandLists = List.of(
+                expressions.normalizeArguments(function),
+                filter,
+                expressions.normalizeAll(window.getPartitionList()),
+                expressions.normalizeOrderKeys(window.getOrderList()),
+                offsets);
+        operandLists.forEach(
+                operands -> operands.forEach(operand -> refuseWindows(operand, "another window function", source)));
         return definition.createCall(over, operandLists);
     }
 
@@ -59,22 +71,33 @@ record WindowNormalizer(RewrittenSql source, ExpressionNormalizer expressions, L
     private WindowDefinition.Bound readBound(SqlNode bound, List<SqlNode> offsets) {
         if (bound instanceof SqlCall offset) {
             offsets.add(expressions.normalize(offset.operand(0)));
-            return bound.getKind() == SqlKind.PRECEDING ? WindowDefinition.Bound.PRECEDING : WindowDefinition.Bound.FOLLOWING;
+            return bound.getKind() == SqlKind.PRECEDING
+                    ? WindowDefinition.Bound.PRECEDING
+                    : WindowDefinition.Bound.FOLLOWING;
         }
         if (SqlWindow.isCurrentRow(bound)) {
             return WindowDefinition.Bound.CURRENT_ROW;
         }
-        return SqlWindow.isUnboundedPreceding(bound) ? WindowDefinition.Bound.UNBOUNDED_PRECEDING : WindowDefinition.Bound.UNBOUNDED_FOLLOWING;
+        return SqlWindow.isUnboundedPreceding(bound)
+                ? WindowDefinition.Bound.UNBOUNDED_PRECEDING
+                : WindowDefinition.Bound.UNBOUNDED_FOLLOWING;
     }
 
     /** Returns a window, or the name of one of {@code visibleWindows}, with the clauses that it inherits. */
     private SqlWindow resolveWindow(SqlNode reference, List<SqlNode> visibleWindows) {
         if (reference instanceof SqlIdentifier name) {
-            List<SqlNode> matches = visibleWindows.stream().filter(window -> String.valueOf(((SqlWindow) window).getDeclName()).equalsIgnoreCase(name.toString())).toList();
+            List<SqlNode> matches = visibleWindows.stream()
+                    .filter(window ->
+                            String.valueOf(((SqlWindow) window).getDeclName()).equalsIgnoreCase(name.toString()))
+                    .toList();
             if (matches.size() != 1) {
-                throw source.getPosition(name).createError(ErrorCode.INVALID_SQL, "Window '" + name + "' has " + matches.size() + " definitions; expected 1");
+                throw source.getPosition(name)
+                        .createError(
+                                ErrorCode.INVALID_SQL,
+                                "Window '" + name + "' has " + matches.size() + " definitions; expected 1");
             }
-            return resolveWindow(matches.getFirst(), visibleWindows.subList(0, visibleWindows.indexOf(matches.getFirst())));
+            return resolveWindow(
+                    matches.getFirst(), visibleWindows.subList(0, visibleWindows.indexOf(matches.getFirst())));
         }
         SqlWindow window = (SqlWindow) reference;
         SqlIdentifier baseName = window.getRefName();
@@ -82,8 +105,13 @@ record WindowNormalizer(RewrittenSql source, ExpressionNormalizer expressions, L
             return window;
         }
         SqlWindow base = resolveWindow(baseName, visibleWindows);
-        if (!window.getPartitionList().isEmpty() || base.getLowerBound() != null || (!base.getOrderList().isEmpty() && !window.getOrderList().isEmpty())) {
-            throw source.getPosition(baseName).createError(ErrorCode.INVALID_SQL, "A window can neither override the keys of window '" + baseName + "' nor inherit a frame");
+        if (!window.getPartitionList().isEmpty()
+                || base.getLowerBound() != null
+                || (!base.getOrderList().isEmpty() && !window.getOrderList().isEmpty())) {
+            throw source.getPosition(baseName)
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "A window can neither override the keys of window '" + baseName + "' nor inherit a frame");
         }
         SqlWindow merged = SqlNode.clone(window);
         merged.setPartitionList(base.getPartitionList());

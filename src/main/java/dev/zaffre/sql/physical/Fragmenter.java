@@ -1,5 +1,4 @@
 package dev.zaffre.sql.physical;
-import dev.zaffre.sql.logical.Relation.Window;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
@@ -25,6 +24,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
@@ -115,7 +115,7 @@ public final class Fragmenter {
             case Aggregate aggregate -> planAggregate(aggregate, required, aggregate.keys());
             case Sort sort -> new SortPlanner(this, options.sortStrategy(), sort).plan(required);
             case Window window -> new WindowPlanner(this, window).plan(required);
-case Join join -> new JoinPlanner(this, join, required).plan();
+            case Join join -> new JoinPlanner(this, join, required).plan();
         };
     }
 

@@ -1,8 +1,4 @@
 package dev.zaffre.sql.physical;
-import dev.zaffre.plan.SortKey;
-import java.util.Collections;
-import dev.zaffre.sql.logical.Relation;
-import dev.zaffre.sql.logical.Relation.OrderKey;
 
 import static dev.zaffre.plan.Expressions.combineConjuncts;
 
@@ -13,6 +9,10 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.SortKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.OrderKey;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  * @param ordered whether the order of the rows matters
  */
 record RowStream(
-        List<Chain> chains, List<ColumnReference> layout, List<ColumnReference> partitionKeys, List<OrderKey> taskOrder, boolean ordered) {
+        List<Chain> chains,
+        List<ColumnReference> layout,
+        List<ColumnReference> partitionKeys,
+        List<OrderKey> taskOrder,
+        boolean ordered) {
     /** One unfinished fragment. The placement ROOT is tentative: it becomes SINGLE unless the fragment emits the result. */
     record Chain(PlanNode node, Placement placement, double inputRowCount) {}
 
@@ -40,7 +44,11 @@ record RowStream(
     /** Returns the UNION ALL of {@code streams}, which have the column types of {@code layout}. */
     static RowStream unite(List<RowStream> streams, List<ColumnReference> layout) {
         return new RowStream(
-                streams.stream().flatMap(stream -> stream.chains.stream()).toList(), layout, List.of(), List.of(), false);
+                streams.stream().flatMap(stream -> stream.chains.stream()).toList(),
+                layout,
+                List.of(),
+                List.of(),
+                false);
     }
 
     /** Rewrites {@code expression} from column ids to the positions in {@code layout}. */
@@ -85,7 +93,9 @@ record RowStream(
     }
 
     List<SortKey> toSortKeys(List<OrderKey> order) {
-        return order.stream().map(key -> new SortKey(findPosition(key.column(), layout), key.descending(), key.nullsFirst())).toList();
+        return order.stream()
+                .map(key -> new SortKey(findPosition(key.column(), layout), key.descending(), key.nullsFirst()))
+                .toList();
     }
 
     /** Brings the rows of each task into {@code order}, unless they are in it. */
@@ -93,7 +103,8 @@ record RowStream(
         if (Collections.indexOfSubList(taskOrder, order) == 0) {
             return this;
         }
-        return append(node -> new PlanNode.Sort(node, toSortKeys(order), Relation.UNLIMITED), layout).withTaskOrder(order);
+        return append(node -> new PlanNode.Sort(node, toSortKeys(order), Relation.UNLIMITED), layout)
+                .withTaskOrder(order);
     }
 
     RowStream withTaskOrder(List<OrderKey> order) {
@@ -106,7 +117,10 @@ record RowStream(
                 chains.stream()
                         .map(chain -> new Chain(step.apply(chain.node), chain.placement, chain.inputRowCount))
                         .toList(),
-                newLayout, partitionKeys, List.of(), ordered);
+                newLayout,
+                partitionKeys,
+                List.of(),
+                ordered);
     }
 
     RowStream withPartitionKeys(List<ColumnReference> keys) {
@@ -125,7 +139,10 @@ record RowStream(
                                 ? new Chain(chain.node, Placement.SINGLE, chain.inputRowCount)
                                 : chain)
                         .toList(),
-                layout, partitionKeys, taskOrder, ordered);
+                layout,
+                partitionKeys,
+                taskOrder,
+                ordered);
     }
 
     /** Returns exactly {@code columns}, in that order. */
@@ -140,7 +157,8 @@ record RowStream(
         List<Expression> projections = columns.stream()
                 .map(column -> toPositions(assignments.getOrDefault(column, column), layout))
                 .toList();
-        return append(input -> fuse(new PlanNode.Project(input, filter, projections)), columns).withTaskOrder(taskOrder);
+        return append(input -> fuse(new PlanNode.Project(input, filter, projections)), columns)
+                .withTaskOrder(taskOrder);
     }
 
     /** Merges {@code project} into the step before it, where that repeats no computation. */

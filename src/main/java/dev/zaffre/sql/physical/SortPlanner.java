@@ -47,7 +47,7 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
         PlanBuilder builder = fragmenter.builder;
         List<ColumnReference> layout = input.layout();
         List<SortKey> order = input.toSortKeys(sort.order());
-UnaryOperator<PlanNode> sortStep = node -> new PlanNode.Sort(node, order, sort.getEnd());
+        UnaryOperator<PlanNode> sortStep = node -> new PlanNode.Sort(node, order, sort.getEnd());
         if (input.hasOneTask()) {
             return (rowCount > Fragmenter.MAX_ROOT_ROW_COUNT ? input.moveToWorkers() : input).append(sortStep, layout);
         }

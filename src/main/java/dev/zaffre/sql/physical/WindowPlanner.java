@@ -1,16 +1,18 @@
 package dev.zaffre.sql.physical;
+
 import static dev.zaffre.sql.logical.Relations.concatenate;
-import dev.zaffre.sql.logical.Relation.RankLimit;
-import java.util.Map;
-import java.util.function.UnaryOperator;
-import dev.zaffre.sql.logical.Relation.Window;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import dev.zaffre.plan.WindowCall;
-import dev.zaffre.sql.optimizer.Estimator;
-import java.util.List;
+
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.sql.logical.Relation.RankLimit;
+import dev.zaffre.sql.logical.Relation.Window;
+import dev.zaffre.sql.optimizer.Estimator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Distributes one window: each partition goes to one task, which sorts its rows. */
 record WindowPlanner(Fragmenter fragmenter, Window window) {
@@ -26,14 +28,26 @@ record WindowPlanner(Fragmenter fragmenter, Window window) {
         if (calls.isEmpty()) {
             return fragmenter.plan(window.input(), required);
         }
-        List<ColumnReference> outputs = required.stream().filter(column -> !calls.containsKey(column)).distinct().toList();
+        List<ColumnReference> outputs = required.stream()
+                .filter(column -> !calls.containsKey(column))
+                .distinct()
+                .toList();
         List<ColumnReference> inputs = new ArrayList<>(outputs);
         window.listSortKeys().forEach(key -> inputs.add(key.column()));
         calls.values().forEach(call -> call.listColumns().forEach(inputs::add));
         List<ColumnReference> layout = fragmenter.listColumns(inputs);
-        RowStream rows = distribute(filterRanks(fragmenter.plan(window.input(), layout).select(layout))).sortTasks(window.listSortKeys());
-        List<WindowCall> positionalCalls = calls.values().stream().map(call -> call.mapColumns(column -> (ColumnReference) RowStream.toPositions(column, layout))).toList();
-        UnaryOperator<PlanNode> step = node -> new PlanNode.Window(node, RowStream.findPositions(window.partitionKeys(), layout), rows.toSortKeys(window.order()), RowStream.findPositions(outputs, layout), positionalCalls);
+        RowStream rows = distribute(
+                        filterRanks(fragmenter.plan(window.input(), layout).select(layout)))
+                .sortTasks(window.listSortKeys());
+        List<WindowCall> positionalCalls = calls.values().stream()
+                .map(call -> call.mapColumns(column -> (ColumnReference) RowStream.toPositions(column, layout)))
+                .toList();
+        UnaryOperator<PlanNode> step = node -> new PlanNode.Window(
+                node,
+                RowStream.findPositions(window.partitionKeys(), layout),
+                rows.toSortKeys(window.order()),
+                RowStream.findPositions(outputs, layout),
+                positionalCalls);
         return rows.append(step, concatenate(outputs, calls.keySet())).withTaskOrder(rows.taskOrder());
     }
 
@@ -43,11 +57,16 @@ record WindowPlanner(Fragmenter fragmenter, Window window) {
         if (limit == null
                 || limit.maxRank() > MAX_FILTERED_RANK
                 || window.order().isEmpty()
-                || estimator.estimateRowCount(window) * MIN_FILTER_REDUCTION * estimator.getWorkerCount() > estimator.estimateRowCount(window.input())) {
+                || estimator.estimateRowCount(window) * MIN_FILTER_REDUCTION * estimator.getWorkerCount()
+                        > estimator.estimateRowCount(window.input())) {
             return input;
         }
         List<Integer> keys = RowStream.findPositions(window.partitionKeys(), input.layout());
-        return input.append(node -> new PlanNode.RankFilter(node, keys, input.toSortKeys(window.order()), (int) limit.maxRank(), limit.isDense()), input.layout()).withTaskOrder(input.taskOrder());
+        return input.append(
+                        node -> new PlanNode.RankFilter(
+                                node, keys, input.toSortKeys(window.order()), (int) limit.maxRank(), limit.isDense()),
+                        input.layout())
+                .withTaskOrder(input.taskOrder());
     }
 
     private RowStream distribute(RowStream input) {

@@ -1,10 +1,10 @@
 package dev.zaffre.differential.postgres;
-import com.google.common.collect.Lists;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
@@ -153,11 +153,19 @@ class PostgresDifferentialTest {
 
     /** Returns a query for each pair of bounds, whether valid or not. */
     static Stream<String> generateFrames() {
-        List<String> bounds = List.of("UNBOUNDED PRECEDING", "3 PRECEDING", "1 PRECEDING", "CURRENT ROW", "0 FOLLOWING", "2 FOLLOWING", "UNBOUNDED FOLLOWING");
+        List<String> bounds = List.of(
+                "UNBOUNDED PRECEDING",
+                "3 PRECEDING",
+                "1 PRECEDING",
+                "CURRENT ROW",
+                "0 FOLLOWING",
+                "2 FOLLOWING",
+                "UNBOUNDED FOLLOWING");
         List<String> windows = List.of("PARTITION BY y ORDER BY x ROWS", "PARTITION BY y % 2 ORDER BY x DESC RANGE");
         return Lists.cartesianProduct(windows, bounds, bounds).stream()
-                .map(parts -> "SELECT x, y, count(*) OVER w, sum(x * y) OVER w, max(x * 3 % 5) OVER w, first_value(x) OVER w, last_value(x) OVER w"
-                        + " FROM pairs WINDOW w AS (%s BETWEEN %s AND %s)".formatted(parts.toArray()));
+                .map(parts ->
+                        "SELECT x, y, count(*) OVER w, sum(x * y) OVER w, max(x * 3 % 5) OVER w, first_value(x) OVER w, last_value(x) OVER w"
+                                + " FROM pairs WINDOW w AS (%s BETWEEN %s AND %s)".formatted(parts.toArray()));
     }
 
     private static String createAggregation(String aggregates, String type, List<String> values) {

@@ -39,7 +39,8 @@ final class ZaffreEvaluator {
     /** The types change between cases. Only the binder reads them, so the parser's cache serves all combinations. */
     private final List<TableColumn> columns = new ArrayList<>();
 
-    private final QueryParser parser = new QueryParser(List.of(new TableSchema("operands", "v1", columns, 1, null)), RelationBinder.FUNCTION_NAMES);
+    private final QueryParser parser = new QueryParser(
+            List.of(new TableSchema("operands", "v1", columns, 1, null)), RelationBinder.FUNCTION_NAMES);
     private final UniqueKeys uniqueKeys = new UniqueKeys(new RetailCatalog());
     private final Map<Operand, List<Object>> valuesByOperand = Maps.toMap(Operand.ALL, ZaffreEvaluator::parseValues);
 
