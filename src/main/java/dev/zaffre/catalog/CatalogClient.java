@@ -166,11 +166,7 @@ public final class CatalogClient {
     void receiveMessage(String senderId, ClientMessage message) {
         switch (message) {
             case LogResponse response -> log.receiveResponse(response);
-            case ApplyRequest(CatalogVersion version) -> {
-                var _ = applyVersion(version)
-                        .thenRunAsync(
-                                () -> node.sendMessage(senderId, new ApplyResponse(version.generation())), environment);
-            }
+            case ApplyRequest(CatalogVersion version) -> acknowledgeVersion(senderId, version);
             case ApplyResponse(long generation) -> confirmations.recordAppliedGeneration(senderId, generation);
             case RecoveryResponse response -> {
                 if (recovery != null) {
@@ -185,6 +181,19 @@ public final class CatalogClient {
             leases.invalidateLease();
         }
         log.restartUpdates();
+    }
+
+    /** A holder that cannot apply the version gives up its lease, so the writer need not wait for the expiry. */
+    private void acknowledgeVersion(String writerId, CatalogVersion version) {
+        var _ = applyVersion(version)
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure != null) {
+                                leases.invalidateLease();
+                            }
+                            node.sendMessage(writerId, new ApplyResponse(version.generation()));
+                        },
+                        environment);
     }
 
     private CompletableFuture<?> applyVersion(CatalogVersion version) {

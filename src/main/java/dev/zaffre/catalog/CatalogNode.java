@@ -8,6 +8,7 @@ import dev.zaffre.catalog.Envelope.LogRequest;
 import dev.zaffre.catalog.Envelope.LogResponse;
 import dev.zaffre.catalog.Envelope.RecoveryRequest;
 import dev.zaffre.catalog.Envelope.RecoveryResponse;
+import dev.zaffre.common.Metrics;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -44,6 +45,7 @@ public final class CatalogNode {
     private @Nullable Voter voter;
     private @Nullable CatalogClient client;
     private long tickCount;
+    private volatile boolean isLeader;
 
     /** A node whose tables are in an earlier format has no {@code stored} group, and joins only {@code requiredClusterId}. */
     CatalogNode(Member self, Environment environment, @Nullable StoredGroup stored, @Nullable Long requiredClusterId) {
@@ -87,6 +89,21 @@ public final class CatalogNode {
 
     public boolean isResponsive(String nodeId) {
         return peers.isResponsive(nodeId);
+    }
+
+    public void registerMetrics(Metrics metrics) {
+        metrics.registerGauge(
+                "zaffre_catalog_leader", "1 on the leader of the catalog's voters.", () -> isLeader ? 1 : 0);
+        if (self.isCoordinator()) {
+            metrics.registerGauge(
+                    "zaffre_catalog_voters",
+                    "Voters of the catalog.",
+                    () -> listVoterIds().size());
+            metrics.registerGauge(
+                    "zaffre_catalog_responsive_voters",
+                    "Voters that respond to this coordinator.",
+                    () -> listVoterIds().stream().filter(this::isResponsive).count());
+        }
     }
 
     void start() {
@@ -217,6 +234,7 @@ public final class CatalogNode {
 
     private void runTick() {
         environment.schedule(TICK, this::runTick);
+        isLeader = voter != null && voter.isLeader();
         peers.setTime(TICK.multipliedBy(tickCount));
         Set<String> recipientIds = new TreeSet<>();
         if (self.isCoordinator()) {

@@ -97,11 +97,6 @@ public final class CatalogService implements AutoCloseable {
         }
 
         @Override
-        public void execute(Runnable task) {
-            schedule(Duration.ZERO, task);
-        }
-
-        @Override
         public void schedule(Duration delay, Runnable task) {
             var _ = executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
         }

@@ -14,6 +14,11 @@ interface Environment extends Executor {
 
     void schedule(Duration delay, Runnable task);
 
+    @Override
+    default void execute(Runnable task) {
+        schedule(Duration.ZERO, task);
+    }
+
     /** The message may be lost, delayed or reordered. */
     void sendMessage(String nodeId, Envelope envelope);
 

@@ -68,6 +68,10 @@ final class Voter {
         return replica != null ? replica.getDurableLog() : storedLog;
     }
 
+    boolean isLeader() {
+        return replica != null && ownId.equals(replica.findLeaderId());
+    }
+
     /** Starts the replica, or repeats the step that it waits for. */
     void ensureRunning() {
         if (replica == null && !tryStartReplica()) {

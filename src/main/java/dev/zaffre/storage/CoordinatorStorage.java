@@ -1,6 +1,5 @@
 package dev.zaffre.storage;
 
-import dev.zaffre.catalog.CatalogNode;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -97,17 +96,9 @@ public final class CoordinatorStorage implements AutoCloseable {
     }
 
     public void registerMetrics(Metrics metrics) {
-        CatalogNode node = catalog.getNode();
+        catalog.getNode().registerMetrics(metrics);
         metrics.registerGauge(
                 "zaffre_catalog_lease", "1 while this coordinator may plan statements.", () -> hasLease() ? 1 : 0);
-        metrics.registerGauge(
-                "zaffre_catalog_voters",
-                "Voters of the catalog.",
-                () -> node.listVoterIds().size());
-        metrics.registerGauge(
-                "zaffre_catalog_responsive_voters",
-                "Voters that respond to this coordinator.",
-                () -> node.listVoterIds().stream().filter(node::isResponsive).count());
     }
 
     /** Call it before the transport starts. */

@@ -104,11 +104,11 @@ final class TablePins {
                 || pinCounts.keySet().stream().anyMatch(tables -> tables.findEntry(fileId) != null);
     }
 
-    /** Returns whether an open snapshot pins an earlier set, or was taken by the {@link System#nanoTime} {@code nanos}. */
+    /** Returns whether an open snapshot has another placement, or was taken by the {@link System#nanoTime} {@code nanos}. */
     synchronized boolean hasSnapshotFromBefore(long nanos) {
         Map.Entry<TableSnapshot, Long> oldest = startNanosBySnapshot.firstEntry();
         return (oldest != null && oldest.getValue() - nanos <= 0)
-                || pinCounts.keySet().stream().anyMatch(tables -> !tables.equals(current));
+                || pinCounts.keySet().stream().anyMatch(this::hasOtherPlacement);
     }
 
     /** Counts the pins of the sets in which the worker is not drained. */

@@ -86,7 +86,10 @@ final class WorkerReports {
         return new Instructions(
                 hasTables,
                 tables.getState().drainedWorkerIds().contains(workerId) ? pins.countPinsThatMayUse(workerId) : 1,
-                plan.listMissingFiles(workerId),
+                // The cached plan may include a version that has just lost its last pin.
+                plan.listMissingFiles(workerId).stream()
+                        .filter(copy -> pins.isReferenced(copy.fileId()))
+                        .toList(),
                 isVoter ? Sets.difference(blobIds, report.blobIds()) : Set.of(),
                 horizon == null
                         ? null

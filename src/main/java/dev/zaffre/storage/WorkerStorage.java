@@ -68,6 +68,7 @@ public final class WorkerStorage implements AutoCloseable {
                 metrics);
         rewriter = new FileRewriter(
                 directory, reconciler.getFiles(), Math.ceilDiv(configuration.get(NodeSettings.CPU_COUNT), 2));
+        catalog.service().getNode().registerMetrics(metrics);
         registerHandlers(transport, directory);
         reconciler.start(
                 executor,

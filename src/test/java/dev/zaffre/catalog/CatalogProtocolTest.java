@@ -55,6 +55,18 @@ class CatalogProtocolTest {
     }
 
     @Test
+    void aCoordinatorThatCannotApplyACommitGivesUpItsLeaseAtOnce() {
+        startCluster(2, 3, 0);
+
+        getCoordinator(1).canApplyVersions = false;
+
+        assertThat(history.tryAppend(getCoordinator(0), COMMIT_LIMIT)).isTrue();
+        assertThat(getCoordinator(1).readVersion()).isEmpty();
+        getCoordinator(1).canApplyVersions = true;
+        assertGetsLease(getCoordinator(1));
+    }
+
+    @Test
     void twoOfFourVotersCommitNothingButASoleCoordinatorKeepsReading() {
         startCluster(1, 3, 0);
 

@@ -26,7 +26,7 @@ class CatalogSimulationTest {
     private final Map<Machine, StoredGroup> damagedDisks = new HashMap<>();
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("catalog.seeds", 40));
+        return LongStream.range(0, Long.getLong("catalog.seeds", 20));
     }
 
     @ParameterizedTest

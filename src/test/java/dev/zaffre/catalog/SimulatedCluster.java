@@ -134,6 +134,7 @@ final class SimulatedCluster {
         StoredGroup disk;
         boolean isDiskFull;
         boolean isDrained;
+        boolean canApplyVersions = true;
         private NodeProcess process;
 
         private Machine(String id, String rack) {
@@ -218,6 +219,9 @@ final class SimulatedCluster {
         }
 
         private CompletableFuture<?> applyVersion(CatalogVersion version) {
+            if (!machine.canApplyVersions && version.generation() > appliedVersion.generation()) {
+                return CompletableFuture.failedFuture(new IOException("No node has the manifest"));
+            }
             CompletableFuture<CatalogVersion> result = new CompletableFuture<>();
             schedule(Duration.ofMillis(random.nextInt(20)), () -> {
                 if (version.generation() > appliedVersion.generation()) {
@@ -236,11 +240,6 @@ final class SimulatedCluster {
         @Override
         public Random getRandom() {
             return random;
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            schedule(Duration.ZERO, task);
         }
 
         @Override

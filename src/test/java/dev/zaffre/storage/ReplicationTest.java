@@ -127,6 +127,21 @@ class ReplicationTest {
     }
 
     @Test
+    void aNewClusterWithoutAChangeYieldsToTheExistingOne() throws IOException {
+        cluster.setSetting("storage.recovery_timeout", "100ms");
+        cluster.eraseDisk(WRITER);
+        cluster.eraseDisk("worker-0");
+        cluster.startNodes(1);
+
+        cluster.startWorker("worker-1");
+        assertFails(cluster.getWriter()::pinTables, ErrorCode.BUSY, "no catalog lease");
+        cluster.startWorker("worker-2");
+
+        StorageCluster.waitForLease(cluster.getWriter());
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
+    @Test
     void workerWithAnEmptyOrDamagedDiskCopiesItsFilesBeforeItIsCaughtUp() throws IOException {
         cluster.startNodes(3);
         cluster.stopNode("worker-0");

@@ -136,6 +136,7 @@ class WorkerChangeTest {
         try (Transport _ = cluster.startDyingWorker("worker-2", diesInImport ? IMPORT_DIRECTORY : COPY_FILES)) {
             assertThatThrownBy(() -> cluster.changeTable(WRITER, change)).hasMessageContaining(message);
         }
+        waitUntil("the files of the aborted change are deleted", () -> countCopies(2) == 2 * FILE_COUNT);
     }
 
     @Test

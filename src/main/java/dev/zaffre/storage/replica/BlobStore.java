@@ -12,11 +12,13 @@ import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The manifest blobs of one node. Coordinators and voters store all of the current ones. Thread-safe. */
 public final class BlobStore {
@@ -46,6 +49,11 @@ public final class BlobStore {
     private final GarbageCollector<String> collector;
     private final Set<String> blobIds = ConcurrentHashMap.newKeySet();
 
+    /** Copies that the disk has refused. With them, a coordinator whose disk is full still follows every change. */
+    private final Map<String, byte[]> unwrittenBlobs = new ConcurrentHashMap<>();
+
+    private final Set<String> readableIds = Sets.union(blobIds, unwrittenBlobs.keySet());
+
     /** Verifies the stored blobs, and registers the handlers. */
     public BlobStore(StorageDirectory directory, BlockingHandlers handlers) throws IOException {
         this.directory = directory;
@@ -55,18 +63,20 @@ public final class BlobStore {
                 FIND_BLOBS, (_, request) -> new BlobIds(Set.copyOf(Sets.intersection(request.ids(), blobIds))));
         handlers.register(STORE_BLOBS, (sender, request) -> {
             pullBlobs(request.ids(), sender);
+            flushBlobs();
             return Empty.INSTANCE;
         });
     }
 
     public Set<String> listBlobIds() {
-        return Set.copyOf(blobIds);
+        return readableIds.stream().collect(Collectors.toUnmodifiableSet());
     }
 
     /** A blob that cannot be read counts as missing from then on. */
     public byte[] readBlob(String blobId) throws IOException {
+        byte[] unwritten = unwrittenBlobs.get(blobId);
         try {
-            return directory.readBlob(blobId);
+            return unwritten != null ? unwritten : directory.readBlob(blobId);
         } catch (IOException e) {
             blobIds.remove(blobId);
             throw e;
@@ -78,23 +88,27 @@ public final class BlobStore {
         blobIds.add(directory.writeBlob(bytes));
     }
 
-    /** Blocks until this node has the blobs, all of which {@code source} has. */
+    /** Blocks until this node can read the blobs, all of which {@code source} has. */
     public void pullBlobs(Set<String> ids, Connection source) throws IOException {
         for (String blobId : ids) {
             collector.protectFile(blobId);
-            if (!blobIds.contains(blobId)) {
+            if (!readableIds.contains(blobId)) {
                 byte[] bytes = FileTransfer.downloadBytes(source, StorageDirectory.getBlobName(blobId));
                 if (!ContentHash.compute(bytes).equals(blobId)) {
                     throw new IOException("the manifest blob " + blobId + " of " + source + " is damaged");
                 }
-                writeBlob(bytes);
+                try {
+                    writeBlob(bytes);
+                } catch (IOException | UncheckedIOException _) {
+                    unwrittenBlobs.put(blobId, bytes);
+                }
             }
         }
     }
 
-    /** Blocks until this node has the blobs. It takes each missing one from the first of the sources to offer it. */
+    /** Blocks until this node can read the blobs. It takes each missing one from the first of the sources to offer it. */
     public void fetchBlobs(Set<String> ids, Supplier<List<Connection>> listSources) throws IOException {
-        Set<String> missingIds = Sets.difference(ids, blobIds);
+        Set<String> missingIds = Sets.difference(ids, readableIds);
         Iterator<Call<BlobIds>> calls =
                 callNodes(missingIds.isEmpty() ? List.of() : listSources.get(), FIND_BLOBS, missingIds, FIND_TIMEOUT);
         List<String> failures = new ArrayList<>();
@@ -140,8 +154,17 @@ public final class BlobStore {
     public void deleteGarbage(GarbageCollector.Horizon horizon, Set<String> unreferencedIds) throws IOException {
         collector.deleteGarbage(horizon, unreferencedIds, Set.of(), blobId -> {
             blobIds.remove(blobId);
+            unwrittenBlobs.remove(blobId);
             Files.deleteIfExists(directory.resolve(StorageDirectory.getBlobName(blobId)));
         });
+        flushBlobs();
+    }
+
+    private void flushBlobs() throws IOException {
+        for (Map.Entry<String, byte[]> blob : Map.copyOf(unwrittenBlobs).entrySet()) {
+            blobIds.add(directory.writeBlob(blob.getValue()));
+            unwrittenBlobs.remove(blob.getKey());
+        }
     }
 
     /** Calls all nodes at once. The iterator blocks, and returns the calls in the order of their completion. */

@@ -92,7 +92,7 @@ public final class Holdings {
         return workers.get(workerId);
     }
 
-    /** Returns when a file last got a holder, as {@link System#nanoTime}. */
+    /** Returns when a referenced file last got a holder, as {@link System#nanoTime}. */
     public synchronized long getLastAdditionNanos() {
         return lastAdditionNanos;
     }
@@ -142,12 +142,9 @@ public final class Holdings {
     private void updateHolders(String workerId, Set<Long> previousFileIds, Set<Long> fileIds) {
         previousFileIds.stream().filter(id -> !fileIds.contains(id)).forEach(id -> setHolder(id, workerId, false));
         fileIds.stream().filter(id -> !previousFileIds.contains(id)).forEach(id -> setHolder(id, workerId, true));
-        if (!previousFileIds.containsAll(fileIds)) {
-            lastAdditionNanos = System.nanoTime();
-        }
     }
 
-    private void setHolder(long fileId, String workerId, boolean isHolder) {
+    private synchronized void setHolder(long fileId, String workerId, boolean isHolder) {
         List<String> holders = new ArrayList<>(getHolders(fileId));
         holders.remove(workerId);
         if (isHolder) {
@@ -158,6 +155,9 @@ public final class Holdings {
                 (_, _) -> holders.isEmpty() ? null : holders.stream().sorted().toList());
         if (isReferenced.test(fileId)) {
             changeCount.incrementAndGet();
+            if (isHolder) {
+                lastAdditionNanos = System.nanoTime();
+            }
         }
     }
 }
