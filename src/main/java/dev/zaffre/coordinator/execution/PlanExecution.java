@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import com.google.common.base.Stopwatch;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
@@ -69,7 +70,9 @@ final class PlanExecution {
     private final RetryPolicy retries;
     private final PlanAdmission admission;
     private final boolean buildsImage;
-    private long queuedSinceNanos = System.nanoTime();
+    /** Runs from the first of consecutive rejections. */
+    private final Stopwatch memoryWait = Stopwatch.createUnstarted();
+
     private long attemptStartNanos;
     private Duration backoff = Duration.ZERO;
     private boolean wasSuspended;
@@ -174,14 +177,17 @@ final class PlanExecution {
         acknowledgement.complete(null);
         acknowledgement = new CompletableFuture<>();
         if (wasRejected) {
+            if (!memoryWait.isRunning()) {
+                memoryWait.start();
+            }
             // The rejection of a suspended query whose client is still idle must not suspend other queries.
             if (!wasSuspended || target.isAwaited()) {
-                services.memoryShortage().recordRejection(getWorkload(), getTimeSince(queuedSinceNanos));
+                services.memoryShortage().recordRejection(getWorkload(), memoryWait.elapsed());
             }
             scope.await(admission.awaitRetry(acknowledgement));
         } else {
             images.releaseLeaseUnlessIntact();
-            queuedSinceNanos = System.nanoTime();
+            memoryWait.reset();
         }
         scope.sleep(backoff);
         return State.AWAITING_IMAGES;
@@ -196,7 +202,7 @@ final class PlanExecution {
         while (!target.isAwaited() && getTimeSince(startNanos).compareTo(MAX_SUSPENSION) < 0) {
             scope.sleep(FETCH_POLL_INTERVAL);
         }
-        queuedSinceNanos = System.nanoTime();
+        memoryWait.reset();
         return State.AWAITING_IMAGES;
     }
 
