@@ -98,7 +98,7 @@ class Cluster:
         for node in nodes:
             command = ["ip", "netns", "exec", node.id, self.zaffre, node.role, *self.list_node_options(node)]
             with open(self.work_directory / f"{node.id}.log", "a") as log:
-                node.process = subprocess.Popen(command, stdout=log, stderr=log)
+                node.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def list_node_options(self, node):
         options = [f"--id={node.id}", f"--directory={node.directory}", f"--bind-host={node.address}"]

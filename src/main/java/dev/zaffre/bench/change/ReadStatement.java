@@ -10,13 +10,13 @@ import java.util.stream.Stream;
 
 /** A statement whose result identifies the version of {@code table} that it saw. */
 record ReadStatement(String table, String sql, Kind kind) {
-    private static final Pattern OPERATOR_ROW_COUNT = Pattern.compile(" rows=(\\d+)");
+    private static final Pattern INPUT_ROW_COUNT = Pattern.compile("estimated_input_rows=(\\d+)");
 
     enum Kind {
         /** Returns the id, the row count and the checksum of each partition. */
         QUERY,
         SHOW_TABLES,
-        /** Returns a plan whose first operator scans the whole table. */
+        /** Returns a plan whose first fragment scans the whole table. */
         EXPLAIN_ANALYZE
     }
 
@@ -42,7 +42,7 @@ record ReadStatement(String table, String sql, Kind kind) {
                         .map(row -> row.get(1)));
             case EXPLAIN_ANALYZE ->
                 parseRowCount(
-                        OPERATOR_ROW_COUNT.matcher(rows.toString()).results().map(match -> match.group(1)));
+                        INPUT_ROW_COUNT.matcher(rows.toString()).results().map(match -> match.group(1)));
         };
     }
 
