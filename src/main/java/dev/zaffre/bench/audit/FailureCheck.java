@@ -24,6 +24,8 @@ record FailureCheck(History history) {
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(5);
     /** An admitted query outlasts this much of any fault: the lease timeout, which is the shortest that can end it. */
     private static final Duration MIN_FAILURE_DELAY = Duration.ofSeconds(10);
+    /** A worker retries a lookup every 500 ms, so it need not get an answer from a store that serves for less than this. */
+    private static final Duration MIN_STORE_UPTIME = Duration.ofSeconds(1);
 
     Stream<Violation> findViolations(QueryTrace trace) {
         return Stream.of(
@@ -68,7 +70,7 @@ record FailureCheck(History history) {
         }
         long recoveredMs = fault.time().extendBy(RECOVERY_LIMIT).endMs();
         boolean isEarly = request.operation() != Operation.SUBMIT
-                && request.time().endMs() < fault.time().startMs() + MIN_FAILURE_DELAY.toMillis();
+                && request.time().endMs() < getOutageTime(fault).startMs() + MIN_FAILURE_DELAY.toMillis();
         boolean canStopExecution =
                 !wasSpooled(trace, request) && !isEarly && request.time().endMs() <= recoveredMs;
         boolean isOutage = hitsCoordinator || fault.target() == Target.OUTAGE;
@@ -79,6 +81,19 @@ record FailureCheck(History history) {
             case "LOOKUP_FAILED" -> canStopExecution && (isOutage || fault.target() == Target.SIMULATOR);
             default -> false;
         };
+    }
+
+    /** Returns the time of {@code fault}, joined with that of the lookup store's faults that it directly follows. */
+    private Interval getOutageTime(Fault fault) {
+        Interval time = fault.time();
+        return history.faults().stream()
+                .filter(earlier -> fault.target() == Target.SIMULATOR
+                        && earlier.target() == Target.SIMULATOR
+                        && earlier.time().startMs() < time.startMs()
+                        && earlier.time().extendBy(MIN_STORE_UPTIME).overlaps(time))
+                .findFirst()
+                .map(earlier -> new Interval(getOutageTime(earlier).startMs(), time.endMs()))
+                .orElse(time);
     }
 
     /** After SIGTERM, a coordinator serves its open queries until its shutdown timeout. */
@@ -127,6 +142,6 @@ record FailureCheck(History history) {
     private boolean isLongInOutage(Interval wait) {
         return history.faults().stream()
                 .filter(fault -> fault.target() == Target.OUTAGE || fault.target() == Target.SIMULATOR)
-                .anyMatch(fault -> fault.time().getOverlapMs(wait) > FAILURE_LIMIT.toMillis());
+                .anyMatch(fault -> getOutageTime(fault).getOverlapMs(wait) > FAILURE_LIMIT.toMillis());
     }
 }

@@ -41,8 +41,7 @@ record ReadStatement(String table, String sql, Kind kind) {
                         .filter(row -> row.getFirst().equals(table))
                         .map(row -> row.get(1)));
             case EXPLAIN_ANALYZE ->
-                parseRowCount(
-                        INPUT_ROW_COUNT.matcher(rows.toString()).results().map(match -> match.group(1)));
+                parseRowCount(INPUT_ROW_COUNT.matcher(rows.toString()).results().map(match -> match.group(1)));
         };
     }
 

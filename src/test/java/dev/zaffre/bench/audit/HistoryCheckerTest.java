@@ -184,6 +184,18 @@ class HistoryCheckerTest {
         assertViolation(Guarantee.NO_HANG);
     }
 
+    @ParameterizedTest
+    @CsvSource({"18200, 24000, ", "18700, 24000, RECOVERY", "18200, 31000, NO_HANG"})
+    void faultsOfTheLookupStoreAreOneOutageIfItServesForLessThanASecond(
+            long secondStartMs, long errorMs, @Nullable Guarantee expected) {
+        List<String> store = List.of("lookup-simulator-0");
+        faults.add(new Fault(Kind.KILL, Target.SIMULATOR, store, new Interval(0, 17_600), null));
+        faults.add(new Fault(Kind.PAUSE, Target.SIMULATOR, store, new Interval(secondStartMs, 35_000), null));
+        addQuery(createFetch(10, errorMs, new Failure("LOOKUP_FAILED", "")));
+
+        assertViolation(expected);
+    }
+
     @Test
     void aNodeMustServeAgain() {
         faults.add(new Fault(Kind.CORRUPT_DISK, Target.WORKER, List.of(WORKER), new Interval(0, 1), "failed to start"));
