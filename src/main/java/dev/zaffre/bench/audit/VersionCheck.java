@@ -7,15 +7,18 @@ import dev.zaffre.bench.audit.Violation.Guarantee;
 import dev.zaffre.bench.check.Digest;
 import dev.zaffre.bench.history.ChangeRequest.Operation;
 import dev.zaffre.bench.history.ChangeTrace;
+import dev.zaffre.bench.history.Fault;
 import dev.zaffre.bench.history.History;
+import dev.zaffre.bench.history.Interval;
 import dev.zaffre.bench.history.Partition;
 import dev.zaffre.bench.history.TableRead;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,13 +28,27 @@ import java.util.stream.Stream;
  */
 final class VersionCheck {
     private final History history;
-    private final Map<Partition, List<ChangeTrace>> changesByPartition;
+    private final Map<Partition, List<Version>> versionsByPartition = new HashMap<>();
+
+    private record Version(Digest contents, long requestedMs, long confirmedMs) {
+        static final Version EMPTY = new Version(Digest.EMPTY, Long.MIN_VALUE, Long.MIN_VALUE);
+
+        static Version of(ChangeTrace change) {
+            return new Version(
+                    change.contents(),
+                    change.getTime().startMs(),
+                    change.findConfirmedMs().orElse(Long.MAX_VALUE));
+        }
+    }
 
     VersionCheck(History history) {
         this.history = history;
-        changesByPartition = history.changes().stream()
-                .sorted(comparingLong(change -> change.getTime().startMs()))
-                .collect(groupingBy(ChangeTrace::getPartition));
+        for (ChangeTrace change : history.changes()) {
+            versionsByPartition
+                    .computeIfAbsent(change.getPartition(), _ -> new ArrayList<>(List.of(Version.EMPTY)))
+                    .add(Version.of(change));
+        }
+        versionsByPartition.values().forEach(versions -> versions.sort(comparingLong(Version::requestedMs)));
     }
 
     Stream<Violation> findViolations() {
@@ -44,7 +61,7 @@ final class VersionCheck {
     }
 
     private Stream<Integer> streamPartitionIds(TableRead read) {
-        Stream<Integer> changedIds = changesByPartition.keySet().stream()
+        Stream<Integer> changedIds = versionsByPartition.keySet().stream()
                 .filter(partition -> partition.table().equals(read.table()))
                 .map(Partition::id);
         return Stream.concat(changedIds, read.contentsByPartitionId().keySet().stream())
@@ -52,50 +69,40 @@ final class VersionCheck {
     }
 
     private Optional<Violation> checkRead(TableRead read, int partitionId) {
-        List<ChangeTrace> changes =
-                changesByPartition.getOrDefault(new Partition(read.table(), partitionId), List.of());
-        int minVersion = 0;
-        int maxVersion = 0;
-        for (ChangeTrace change : changes) {
-            if (change.getTime().startMs() > read.time().endMs()) {
-                break;
-            }
-            maxVersion++;
-            if (change.findConfirmedMs().orElse(Long.MAX_VALUE) < read.time().startMs()) {
-                minVersion = maxVersion;
-            }
-        }
-        OptionalInt seenVersion = IntStream.iterate(maxVersion, version -> version >= 0, version -> version - 1)
-                .filter(version -> read.hasContents(partitionId, getContents(changes, version)))
-                .findFirst();
-        if (seenVersion.orElse(-1) >= minVersion) {
+        List<Version> versions =
+                versionsByPartition.getOrDefault(new Partition(read.table(), partitionId), List.of(Version.EMPTY));
+        int minVersion = findLastIndex(
+                versions, version -> version.confirmedMs() < read.time().startMs());
+        int maxVersion = findLastIndex(
+                versions, version -> version.requestedMs() <= read.time().endMs());
+        int seenVersion = findLastIndex(
+                versions.subList(0, maxVersion + 1), version -> read.hasContents(partitionId, version.contents()));
+        if (seenVersion >= minVersion) {
             return Optional.empty();
         }
         String evidence = "Partition %d of %s was %s, expected a version from %d (%s) to %d: %s on %s, during %s"
                 .formatted(
                         partitionId,
                         read.table(),
-                        seenVersion.isPresent()
-                                ? "at version " + seenVersion.getAsInt()
-                                : read.getContents(partitionId),
+                        seenVersion >= 0 ? "at version " + seenVersion : read.getContents(partitionId),
                         minVersion,
-                        getContents(changes, minVersion),
+                        versions.get(minVersion).contents(),
                         maxVersion,
                         read.sql().replaceAll("\\s+", " "),
                         read.coordinatorUrl(),
                         read.time());
-        Guarantee guarantee = seenVersion.isPresent() ? Guarantee.CURRENT_READS : Guarantee.ATOMIC_CHANGES;
+        Guarantee guarantee = seenVersion >= 0 ? Guarantee.CURRENT_READS : Guarantee.ATOMIC_CHANGES;
         return Optional.of(new Violation(guarantee, read.time().endMs(), evidence));
     }
 
     /** Without a read after the last change and the last fault, a lost change would go unnoticed. */
     private Stream<Violation> findMissingFinalReads() {
         long endMs = Stream.concat(
-                        history.faults().stream().map(fault -> fault.time()),
+                        history.faults().stream().map(Fault::time),
                         history.changes().stream()
                                 .filter(change -> change.request().operation() != Operation.DROP)
                                 .map(ChangeTrace::getTime))
-                .mapToLong(time -> time.endMs())
+                .mapToLong(Interval::endMs)
                 .max()
                 .orElse(0);
         Map<URI, List<TableRead>> finalReads = history.reads().stream()
@@ -117,7 +124,12 @@ final class VersionCheck {
                                 .formatted(entry.getKey(), entry.getValue())));
     }
 
-    private static Digest getContents(List<ChangeTrace> changes, int version) {
-        return version == 0 ? Digest.EMPTY : changes.get(version - 1).contents();
+    /** Returns -1 if no version matches. */
+    private static int findLastIndex(List<Version> versions, Predicate<Version> predicate) {
+        int index = versions.size() - 1;
+        while (index >= 0 && !predicate.test(versions.get(index))) {
+            index--;
+        }
+        return index;
     }
 }
