@@ -22,3 +22,10 @@ SELECT CAST(id AS DECIMAL(38,0)) * 10000000000000000000000000000000000000 FROM i
 SELECT CAST(id || 'x' AS INTEGER) FROM items;
 -- error: INVALID_SQL
 SELECT missing FROM items;
+SELECT id, try_cast(label AS date), try_cast(replace(n::text, '1', 'x') AS integer), try_cast(x_big AS smallint), md5(note),
+       if(flag, k, n), regexp_extract(note || 'ab', '(a+)(b)', 2), regexp_extract('ab' || note, '(a)b.?') FROM orders;
+-- Each row and each call has its own random value, which all references agree on.
+SELECT count(DISTINCT a), count(*) FILTER (WHERE a = b), count(*) FILTER (WHERE a <> a), avg(a) BETWEEN 0.4 AND 0.6, min(b) >= 0, max(b) < 1,
+       count(DISTINCT c) FROM (SELECT random() AS a, random() AS b, concat(label, random()) AS c FROM facts) AS drawn;
+WITH drawn AS MATERIALIZED (SELECT flag, random() AS r FROM (SELECT flag FROM orders) AS flags WHERE random() < 0.5)
+SELECT count(*) BETWEEN 50 AND 250, count(*) = count(DISTINCT a.r), count(*) = count(b.r) FROM drawn a FULL JOIN drawn b ON a.r = b.r;

@@ -119,3 +119,24 @@ SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY k) FROM numbers
 SELECT sum(k) WITHIN GROUP (ORDER BY k) FROM numbers
 SELECT y FROM pairs EXCEPT ALL SELECT x FROM pairs
 SELECT y FROM pairs INTERSECT ALL SELECT x FROM pairs
+
+-- Table aliases, whole rows and series
+SELECT k FROM numbers n ORDER BY (WITH w AS (SELECT -n.k AS j) SELECT j FROM w) LIMIT 1
+SELECT sum(x), sum(v) FROM numbers n(x)
+WITH w(x) AS (SELECT * FROM numbers) SELECT x, v FROM w
+SELECT v FROM numbers n(v)
+SELECT a.*, count(b.*) FROM numbers a LEFT JOIN (SELECT NULL::int AS x) b ON a.k > 2 GROUP BY 1, 2 ORDER BY count(a.*)
+SELECT count(DISTINCT (x % 2, y)), count((x, y)), count(DISTINCT (repeat('1', x), repeat('1', y))) FROM pairs
+SELECT ((v / 2.0) * (v / 4.0) * (v / 5.0) * (v / 10.0))::int FROM numbers
+SELECT * FROM generate_series(1, 3), generate_series(10, 1, -4) g JOIN generate_series(0.5, 6) AS h(x) ON x < g
+SELECT count(*), sum(g), min(g), max(g) FROM generate_series(-5, 2000100, 2) g
+SELECT * FROM generate_series(3, 1) a FULL JOIN generate_series(1, NULL::int) b ON a = b
+SELECT d::date::text FROM generate_series(DATE '2024-02-27', DATE '2024-03-02', '1 day') d LIMIT 4
+
+-- Time zones and formats
+SELECT (instant::timestamptz AT TIME ZONE 'America/New_York')::text, (valid_from::timestamp AT TIME ZONE 'asia/tokyo' AT TIME ZONE 'UTC')::text FROM events
+SELECT t::text, (t::timestamp AT TIME ZONE 'Europe/Paris')::timestamp::text, (t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Paris')::text FROM generate_series(TIMESTAMP '2026-03-29 00:30', '2026-10-26', INTERVAL '1 hour') t WHERE t::date IN ('2026-03-29', '2026-10-25')
+SELECT (TIMESTAMP WITH TIME ZONE '2026-01-01 00:00+02' AT TIME ZONE 'Asia/Kolkata')::text
+SELECT now() AT TIME ZONE 'Nowhere'
+SELECT to_date('20240229', 'YYYYMMDD')::text, to_date(k || ' December, 2024', 'DD Month, YYYY')::text, to_date('2024-' || v / 10, 'YYYY/MM')::text, to_timestamp('7/jan/2025T3:4:5', 'DD/Mon/YYYY"T"HH24:MI:SS')::timestamp::text FROM numbers
+SELECT md5(v || 'é'), md5(''::bytea), width_bucket(k, 2, 4, 3), width_bucket(v, 20, 5, 4), width_bucket(k * 0.1, 0.1, 0.4, 3), width_bucket(k::float8, 0, 3.5, v) FROM numbers

@@ -19,6 +19,7 @@ import dev.zaffre.execution.LimitOperator;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.RandomColumnOperator;
 import dev.zaffre.execution.SampleOperator;
 import dev.zaffre.execution.ValuesOperator;
 import dev.zaffre.execution.aggregate.AggregateFactory;
@@ -139,6 +140,7 @@ final class PipelineAssembler {
         return switch (step) {
             case PlanNode.Values values -> context -> new ValuesOperator(values, context);
             case PlanNode.Project project -> new ProjectOperatorFactory(project);
+            case PlanNode.RandomColumn _ -> RandomColumnOperator::new;
             case PlanNode.Expand expand -> new ExpandOperatorFactory(expand);
             case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);
             case PlanNode.Sort sort -> new SortFactory(sort);

@@ -11,6 +11,7 @@ public final class PlanChains {
         return switch (step) {
             case PlanNode.Scan _, PlanNode.Values _, PlanNode.RemoteSource _ -> source;
             case PlanNode.Project project -> new PlanNode.Project(input, project.filter(), project.projections());
+            case PlanNode.RandomColumn _ -> new PlanNode.RandomColumn(input);
             case PlanNode.Expand expand -> new PlanNode.Expand(input, expand.projectionLists());
             case PlanNode.BroadcastJoin join ->
                 new PlanNode.BroadcastJoin(

@@ -69,6 +69,14 @@ public sealed interface PlanNode {
         }
     }
 
+    /** Adds a random DOUBLE from 0 to below 1 to each row. It is a step so that every expression is deterministic. */
+    record RandomColumn(PlanNode input) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return concatenate(input.getOutputTypes(), List.of(Type.DOUBLE));
+        }
+    }
+
     /** Emits each input row once for each list of projections, for grouping sets and DISTINCT aggregates. */
     record Expand(PlanNode input, List<List<Expression>> projectionLists) implements PlanNode {
         @Override

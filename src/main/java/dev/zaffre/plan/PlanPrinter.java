@@ -67,6 +67,7 @@ public final class PlanPrinter {
             case PlanNode.RemoteSource source -> "RemoteSource fragments=" + source.fragmentIds();
             case PlanNode.Project project ->
                 "Project " + formatAll(project.projections()) + formatOption("filter", project.filter());
+            case PlanNode.RandomColumn _ -> "RandomColumn";
             case PlanNode.Expand expand -> "Expand " + format(expand.projectionLists(), PlanPrinter::formatAll);
             case PlanNode.BroadcastJoin join ->
                 "BroadcastJoin " + join.joinType() + " image=" + join.imageId() + formatJoinOptions(join);

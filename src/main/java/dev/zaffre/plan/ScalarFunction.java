@@ -35,6 +35,8 @@ public enum ScalarFunction {
     LEAST,
     /** Converts to the type of the call. */
     CAST,
+    /** As CAST, but NULL for a value that CAST fails for. */
+    TRY_CAST,
 
     ADD,
     SUBTRACT,
@@ -103,11 +105,13 @@ public enum ScalarFunction {
     REVERSE,
     ASCII,
     CHR,
+    /** The digest of the bytes, in hexadecimal. */
+    MD5,
     /** (string, pattern literal): whether the pattern matches anywhere. */
     REGEXP_LIKE,
     /** (string, pattern literal, replacement literal, flags literal). */
     REGEXP_REPLACE,
-    /** (string, pattern literal): the first group of the first match, or the match if there is no group; NULL if absent. */
+    /** (string, pattern literal [, group literal]): a group of the first match, by default the first or else the match. */
     REGEXP_EXTRACT,
 
     /** (lower-case field literal such as 'year' or 'dow', DATE or TIMESTAMP); returns BIGINT. */
@@ -122,6 +126,13 @@ public enum ScalarFunction {
     ADD_MICROSECONDS,
     /** (DATE, DATE) in days, or (TIMESTAMP, TIMESTAMP) in microseconds: the first minus the second. */
     TIME_DIFFERENCE,
+    /** (TIMESTAMP in UTC, literal id of a time zone): the local time. */
+    TO_LOCAL_TIME,
+    /** The inverse of TO_LOCAL_TIME. A skipped or repeated local time has the smaller of its two offsets. */
+    FROM_LOCAL_TIME,
+
+    /** A DOUBLE that is uniformly distributed from 0 to below 1, and depends only on the arguments. Never NULL. */
+    UNIFORM_HASH,
 
     /** (result of POWER_SUMS): the sum of the values, rounded once. */
     PRECISE_SUM,

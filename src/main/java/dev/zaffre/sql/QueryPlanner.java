@@ -122,7 +122,7 @@ public final class QueryPlanner {
         Relation optimized = Optimizer.optimize(query.root(), columns, estimator, uniqueKeys);
         QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());
-        if (cacheKey != null && !query.readsClock()) {
+        if (cacheKey != null && !query.isVolatile()) {
             generation.cache().put(cacheKey, plan, recorded);
         }
         return plan;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -55,6 +56,22 @@ class ExpectedValueTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT sum(n + random()) FROM numbers",
+                "SELECT sum(n * n * n) FROM numbers WHERE random() < 0.5",
+                "SELECT sum(r) FROM numbers JOIN (SELECT n, random() AS r FROM numbers WHERE n < 9) t USING (n)",
+                "WITH t AS (SELECT random() AS r) SELECT r FROM t JOIN t u USING (r)"
+            })
+    void noCacheRepeatsRandomValues(String sql) throws IOException {
+        List<List<String>> results = new ArrayList<>();
+        for (int run = 0; run < 5; run++) {
+            results.add(QueryRows.fetchAll(client, sql));
+        }
+        assertThat(results).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT abs(var_pop(1e11 + n % 2) - 0.25) < 1e-8 FROM numbers",
                 "SELECT abs(stddev_pop(1700000000000 + n % 2 * 6) - 3) < 1e-6 FROM numbers",
                 "SELECT var_pop((999999999999 - a.n % 2)::decimal(12, 0)) = 0.25 FROM numbers a, numbers b WHERE b.n < 300",
@@ -91,6 +108,15 @@ class ExpectedValueTest {
                 "SELECT to_char('2021-01-03 00:05'::timestamp, 'FMMonth FMDD \"Q\"Q, DAY ID D HH am')"
                         + " = 'January 3 Q1, SUNDAY    7 1 12 am'",
                 "SELECT regexp_replace(' 日本 a', '^ | $', '', 'g') = '日本 a'",
+                "SELECT date_add('month', 1, DATE '2024-01-31')::text = '2024-02-29' AND date_add('hour', -1, DATE '2024-01-01') = '2023-12-31 23:00'",
+                "SELECT date_diff('month', DATE '2024-01-31', DATE '2024-02-29') = 1 AND date_diff('year', '2024-03-01', '2022-03-02') = -1",
+                "SELECT date_diff('day', '2024-01-01 12:00', '2024-01-03 11:59') = 1 AND date_diff('week', '2024-01-14', '2024-01-01') = -1",
+                "SELECT bool_and(date_diff('quarter', DATE '2000-05-15', date_add('quarter', n - 20000, DATE '2000-05-15')) = n - 20000) FROM numbers",
+                "SELECT bool_and(to_date(to_char(DATE '1999-01-01' + n, 'DD Mon YYYY'), 'DD Mon YYYY') = DATE '1999-01-01' + n) FROM numbers",
+                "SELECT abs(corr(random(), random())) < 0.1 FROM numbers",
+                "SELECT count(*) = 50 FROM (SELECT random() AS r FROM numbers WHERE n < 50) t WHERE (SELECT count(*) FROM numbers WHERE n < 3 AND n <= t.r) = 1",
+                "SELECT sum(position * g) = 333833500 FROM (SELECT g, row_number() OVER () AS position FROM generate_series(1, 1000) g) t",
+                "SELECT sum(n) OVER (ORDER BY n) ^ count(*) OVER w = 9 FROM numbers WHERE n IN (1, 2) WINDOW w AS () QUALIFY n = 2",
                 "SELECT to_char(NULL::date, '-') IS NULL",
                 "SELECT count(*) = 1 FROM numbers WHERE lpad(n::text, 32, '0')::uuid IN (x'00000000000000000000000000000017', x'17')",
                 "SELECT count(*) = 1 FROM numbers WHERE lpad(n::text, 32, '0')::uuid::bytea = '00000000-0000-0000-0000-000000000017'",

@@ -36,6 +36,8 @@ class RefusalTest {
             SELECT missing(1)                                    | Unknown function 'missing'
             SELECT lenght('a')                                   | did you mean 'length'?
             SELECT channel, medain(amount) FROM sales GROUP BY 1 | did you mean 'median'?
+            SELECT sale_time AT TIME ZONE 'Asia/Tokyo' FROM sales | needs a cast
+            SELECT * FROM generate_series(0, 1000000000)         | more than 1000000000 rows
             SELECT stdev(amount) FROM sales                      | did you mean 'stddev'?
             SELECT x FROM (SELECT 1 AS x, 2 AS x) j              | column 8: Column 'x' is ambiguous
             SELECT upper('a', 'b')                               | does not take 2 arguments
@@ -65,7 +67,7 @@ class RefusalTest {
             SELECT count(*) FROM customer_profile                | on its key 'customer_id'
             SELECT 1 FROM sales JOIN customer_profile ON city = channel | on its key 'customer_id'
             SELECT 1 FROM customer_profile LEFT JOIN sales USING (customer_id) | on its key 'customer_id'
-            SELECT 0.00000000000000000001 * 0.00000000000000000001 | 40 decimal places
+            SELECT generate_series(1, 3)                         | generate_series outside FROM
             """)
     void unsupportedSqlNamesTheFeature(String sql, String expectedMessage) {
         assertRefused(sql, ErrorCode.UNSUPPORTED, expectedMessage);

@@ -104,6 +104,18 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
                 new ExtremumEvaluator(
                         call, arguments.stream().map(this::createEvaluator).toList(), memory);
             case CAST -> first.type().equals(call.type()) ? createEvaluator(first) : createKernelCall(call, scratch);
+            case TRY_CAST ->
+                new TryCastEvaluator(
+                        createEvaluator(first),
+                        new EvaluatorFactory(memory, false)
+                                .createEvaluator(new Call(
+                                        ScalarFunction.CAST,
+                                        List.of(new ColumnReference(0, first.type())),
+                                        call.type())),
+                        scratch);
+            case UNIFORM_HASH ->
+                new UniformHashEvaluator(
+                        arguments.stream().map(this::createEvaluator).toList(), scratch);
             case EXTRACT -> createExtraction(call, scratch);
             default -> createKernelCall(call, scratch);
         };

@@ -3,6 +3,7 @@ package dev.zaffre.execution.expression;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.ScalarFunction;
 import java.util.List;
 
 /** Finds the expressions whose evaluation over a full batch may exceed a time slice or the bytes of a batch. */
@@ -22,7 +23,9 @@ public final class ExpressionCost {
             if (expression instanceof Call call) {
                 boolean handlesStrings =
                         isString(call) || call.arguments().stream().anyMatch(ExpressionCost::isString);
-                cost += 1 + (handlesStrings ? MAX_CALL_COUNT : 0) + sumCosts(call.arguments());
+                cost += 1
+                        + (handlesStrings || call.function() == ScalarFunction.TRY_CAST ? MAX_CALL_COUNT : 0)
+                        + sumCosts(call.arguments());
             }
         }
         return cost;

@@ -123,7 +123,7 @@ final class AggregateBinder {
                 columns.assign(applyFilter.apply(value), arguments),
                 isDistinct && primitive != MIN && primitive != MAX,
                 type);
-        return new AggregateFunctions(primitives, isDistinct, context.isRepeated(node))
+        return new AggregateFunctions(primitives, isDistinct, context.isInRepeatedQuery)
                 .bind(countsDistinct ? "count" : name, values);
     }
 

@@ -108,11 +108,18 @@ final class Arithmetic {
         int rightDigitCount = Types.countIntegerDigits(right);
         int widerScale = Math.max(left.scale(), right.scale());
         return switch (operator) {
-            case MULTIPLY -> Types.createDecimal(leftDigitCount + rightDigitCount, left.scale() + right.scale());
+            case MULTIPLY -> createProductType(leftDigitCount + rightDigitCount, left.scale() + right.scale());
             case DIVIDE -> createQuotientType(leftDigitCount + right.scale(), left.scale());
             case MODULO -> Types.createDecimal(Math.min(leftDigitCount, rightDigitCount), widerScale);
             default -> Types.createDecimal(Math.max(leftDigitCount, rightDigitCount) + 1, widerScale);
         };
+    }
+
+    /** A product whose {@code exactScale} no DECIMAL has is rounded, as a quotient is. */
+    private static Type createProductType(int integerDigitCount, int exactScale) {
+        return exactScale <= Type.MAX_PRECISION
+                ? Types.createDecimal(integerDigitCount, exactScale)
+                : createQuotientType(integerDigitCount, Type.MAX_PRECISION - integerDigitCount);
     }
 
     /** Returns the narrowest type of an exact operand, so that results stay within 64 bits where they can. */

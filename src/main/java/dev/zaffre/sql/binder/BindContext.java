@@ -14,8 +14,8 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
-import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one query share. */
@@ -27,6 +27,10 @@ final class BindContext {
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
 
+    /** Whether the node that is being bound has copies in the query that must give the same rows. */
+    boolean isInRepeatedQuery;
+
+    private final Map<Integer, Long> seedsByLineNumber = new HashMap<>();
     private @Nullable LocalDateTime startTime;
 
     BindContext(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
@@ -44,13 +48,15 @@ final class BindContext {
         return Literal.of(Type.TIMESTAMP, startTime);
     }
 
-    /** Returns whether {@code node} has copies in the query that must give the same rows. */
-    boolean isRepeated(RelNode node) {
-        return query.repeatedNodes().contains(node);
+    /** Returns the seed of the call of {@code random} at {@code lineNumber}, which is the same for each copy of a WITH query. */
+    long drawSeed(int lineNumber) {
+        return seedsByLineNumber.computeIfAbsent(
+                lineNumber, _ -> ThreadLocalRandom.current().nextLong());
     }
 
-    boolean hasReadClock() {
-        return startTime != null;
+    /** Returns whether the query has read the clock or drawn a seed. */
+    boolean isVolatile() {
+        return startTime != null || !seedsByLineNumber.isEmpty();
     }
 
     /** Returns {@code column}, or throws UNSUPPORTED if it is a table's column without a SQL type. */

@@ -29,9 +29,8 @@ final class Casts {
         if (!Coercions.isUntyped(value) && !isCastable(value.type(), type)) {
             throw createInvalidError("Cannot cast " + value.type() + " to " + type);
         }
-        Expression result = value instanceof Literal literal && Coercions.isUntyped(literal) && Types.isTemporal(type)
-                ? Coercions.parseLiteral(literal, type)
-                : cast(value, type);
+        Expression result =
+                target.toleratesErrors() ? call(ScalarFunction.TRY_CAST, type, value) : convert(value, type);
         if (target.parameters().isEmpty()) {
             return result;
         }
@@ -45,6 +44,12 @@ final class Casts {
             case TIMESTAMP -> roundSeconds(result, target.parameters().getFirst());
             default -> result;
         };
+    }
+
+    private static Expression convert(Expression value, Type type) {
+        return value instanceof Literal literal && Coercions.isUntyped(literal) && Types.isTemporal(type)
+                ? Coercions.parseLiteral(literal, type)
+                : cast(value, type);
     }
 
     private static Expression roundSeconds(Expression timestamp, int digitCount) {
@@ -77,9 +82,9 @@ final class Casts {
             case "varbinary", "bytea", "blob" -> Type.VARBINARY;
             case "uuid" -> Type.UUID;
             case "date" -> Type.DATE;
-            case "timestamp", "datetime" -> Type.TIMESTAMP;
+            case "timestamp", "timestamptz", "datetime" -> Type.TIMESTAMP;
             case "interval" -> throw Interval.createMisuseError();
-            case "time", "timestamptz", "json", "jsonb" ->
+            case "time", "json", "jsonb" ->
                 throw createUnsupportedError("The type " + target.name() + " is not supported");
             default -> throw createInvalidError("Unknown type '" + target.name() + "'");
         };

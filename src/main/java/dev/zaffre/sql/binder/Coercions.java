@@ -101,6 +101,13 @@ final class Coercions {
     }
 
     static Expression compare(ScalarFunction operator, Expression left, Expression right) {
+        if (left.type().equals(Type.VARCHAR)
+                && !isUntyped(left)
+                && right instanceof Literal
+                && right.type().equals(Type.BOOLEAN)) {
+            // A flag in the names of partition directories is imported as text.
+            return compare(operator, cast(left, Type.BOOLEAN), right);
+        }
         Expression comparison = call(operator, Type.BOOLEAN, makeCompatible(left, right));
         List<Expression> operands = isUntyped(left) ? List.of(right, left) : List.of(left, right);
         if (!operands.getFirst().type().equals(Type.VARBINARY) || !isUuidText(operands.getLast())) {

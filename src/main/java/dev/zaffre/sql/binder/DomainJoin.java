@@ -19,6 +19,7 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Window;
@@ -104,6 +105,7 @@ record DomainJoin(Relation relation, Map<ColumnReference, ColumnReference> domai
                                     .map(list -> input.rewrite(Relations.<Expression>concatenate(list, outerColumns)))
                                     .toList()));
                 case Aggregate aggregate -> rebuildAggregate(aggregate, input);
+                case RandomColumn random -> input.withRelation(Relations.mapInputs(random, _ -> input.relation));
                 case Window window ->
                     input.withRelation(new Window(
                             input.relation,

@@ -15,6 +15,8 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
+import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
@@ -38,8 +40,15 @@ import org.jspecify.annotations.Nullable;
 /** Types the expressions of one Calcite node. Subqueries become joins on top of the node's inputs. */
 final class ExpressionBinder {
     /** The functions that need more than their arguments, and so are not in {@link Functions}. */
-    static final Set<String> CONTEXT_FUNCTIONS =
-            Set.of("now", "current_timestamp", "localtimestamp", "current_date", "row");
+    static final Set<String> CONTEXT_FUNCTIONS = Set.of(
+            "now",
+            "current_timestamp",
+            "localtimestamp",
+            "current_date",
+            "row",
+            "random",
+            "at_timezone",
+            Operation.SERIES);
 
     private static final Pattern QUANTIFIED_COMPARISON = Pattern.compile("([<=>]+) (some|all)");
     private static final Set<String> ADDITIVE_OPERATORS = Set.of("+", "-");
@@ -124,7 +133,7 @@ final class ExpressionBinder {
                         subqueries.guardQuery(bindSubquery(call), branchCondition, SubqueryGuard::guardScalar);
                 yield context.locateErrors(subquery.lineNumber(), () -> subqueries.bindScalar(query));
             }
-            case Operation.Named named -> context.locateErrors(named.lineNumber(), prepare(named.name(), call));
+            case Operation.Named named -> context.locateErrors(named.lineNumber(), prepare(named, call));
             case Operation.Window _, Operation.Aggregate _ -> {
                 Expression result = windowResults.get(call);
                 if (result == null) {
@@ -138,7 +147,38 @@ final class ExpressionBinder {
     }
 
     /** Binds the operands of {@code call}, whose errors have their own positions, and returns the rest of the work. */
-    private Supplier<Expression> prepare(String name, RexCall call) {
+    private Supplier<Expression> prepare(Operation.Named function, RexCall call) {
+        List<RexNode> operands = call.getOperands();
+        return switch (function.name()) {
+            case "random" -> () -> bindRandom(operands, function.lineNumber());
+            case "at_timezone" -> () -> TimeZones.bindConversion(operands, bindAll(operands));
+            case Operation.SERIES ->
+                () -> {
+                    BoundRelation series = Series.bind(operands, this, context.columns);
+                    subqueries.setInput(0, series.relation());
+                    return series.fields().getFirst();
+                };
+            default -> prepareOperator(function.name(), call);
+        };
+    }
+
+    private Expression bindRandom(List<RexNode> operands, int lineNumber) {
+        Functions.requireArgumentCount("random", operands, 0, 0);
+        RandomColumn random =
+                new RandomColumn(getInput(0), context.columns.create(Type.DOUBLE), context.drawSeed(lineNumber));
+        subqueries.setInput(
+                0,
+                context.isInRepeatedQuery
+                        ? Repeatability.replaceRandomColumn(
+                                random,
+                                context.columns.list(
+                                        Relations.intersect(Relations.findIds(fields), Relations.findOutputs(random))),
+                                context.columns)
+                        : random);
+        return random.column();
+    }
+
+    private Supplier<Expression> prepareOperator(String name, RexCall call) {
         List<RexNode> operands = call.getOperands();
         Matcher quantified = QUANTIFIED_COMPARISON.matcher(name);
         boolean endsWithSubquery =
@@ -179,6 +219,7 @@ final class ExpressionBinder {
             case Operation.GROUPING_SET_TAG -> TRUE;
             case "now", "current_timestamp", "localtimestamp" -> context.readClock();
             case "current_date" -> cast(context.readClock(), Type.DATE);
+            case Operation.ROW_KEY -> Functions.encodeRow(values);
             case "row" -> throw createUnsupportedError("Row values are supported only in comparisons and IN");
             default -> Operators.bind(name, values);
         };
@@ -286,7 +327,19 @@ final class ExpressionBinder {
         };
     }
 
-    Interval bindInterval(RexNode node) {
+    /** Binds an operand that must be an interval, which a string literal then is too. */
+    Interval bindIntervalOrText(RexNode node) {
+        if (isInterval(node)) {
+            return bindInterval(node);
+        }
+        Expression value = bind(node);
+        if (value instanceof Literal literal && literal.getValue() instanceof String text) {
+            return Interval.parse(text);
+        }
+        throw createInvalidError("Expected an interval, not " + value.type());
+    }
+
+    private Interval bindInterval(RexNode node) {
         List<RexNode> operands = getOperands(node);
         if (findOperation(node) instanceof Operation.Cast conversion) {
             Expression text = bind(operands.getFirst());

@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
 import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.WindowFrame;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Scalars;
@@ -56,9 +55,7 @@ record FrameBinder(WindowDefinition definition, List<OrderKey> order, Expression
         boolean subtracts = precedes != order.getFirst().descending();
         Expression value;
         if (ExpressionBinder.isInterval(offset) || Types.isTemporal(key.type())) {
-            Interval interval = ExpressionBinder.isInterval(offset)
-                    ? binder.bindInterval(offset)
-                    : parseInterval(binder.bind(offset));
+            Interval interval = binder.bindIntervalOrText(offset);
             requireNonNegative(interval.toMicroseconds());
             value = (subtracts ? interval.negate() : interval).addTo(key);
         } else {
@@ -68,14 +65,6 @@ record FrameBinder(WindowDefinition definition, List<OrderKey> order, Expression
         }
         return new WindowFrame.Bound(
                 WindowFrame.Kind.VALUE, 0, windows.addArgument(cast(key, value.type())), windows.addArgument(value));
-    }
-
-    private static Interval parseInterval(Expression offset) {
-        if (offset instanceof Literal literal && literal.getValue() instanceof String text) {
-            return Interval.parse(text);
-        }
-        throw createInvalidError(
-                "The offset of a RANGE frame of dates or timestamps must be an interval, not " + offset.type());
     }
 
     private static Expression requireNonNegative(Expression offset) {

@@ -11,14 +11,18 @@ import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.choose;
 import static dev.zaffre.sql.logical.Scalars.coalesce;
 import static dev.zaffre.sql.logical.Scalars.isNull;
+import static dev.zaffre.sql.logical.Scalars.or;
+import static dev.zaffre.sql.logical.Scalars.test;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.TypeName;
 import java.util.Arrays;
@@ -87,6 +91,7 @@ final class Functions {
         defineOnNumber("radians", number -> Operators.bind("*", List.of(number, RADIANS_PER_DEGREE)));
         define("round", 1, 2, arguments -> bindRounding(ScalarFunction.ROUND, arguments));
         define("trunc truncate", 1, 2, arguments -> bindRounding(ScalarFunction.TRUNCATE, arguments));
+        define("width_bucket", 4, 4, Functions::bindWidthBucket);
         define("mod", 2, 2, arguments -> Operators.bind("%", arguments));
         define("pi", 0, 0, _ -> Literal.of(DOUBLE, Math.PI));
         define("log", 1, 2, arguments -> arguments.size() == 1 ? bind("log10", arguments) : bindLogarithm(arguments));
@@ -140,6 +145,17 @@ final class Functions {
         }
         define("concat", 1, ANY_COUNT, arguments -> joinStrings(EMPTY, arguments));
         define("concat_ws", 2, ANY_COUNT, Functions::bindSeparatedConcatenation);
+        define(
+                "md5",
+                1,
+                1,
+                arguments -> callCoerced(ScalarFunction.MD5, VARCHAR, arguments, chooseStringType(arguments)));
+        define("regexp_extract", 2, 3, arguments -> {
+            List<Expression> allArguments = concatenate(arguments, List.of(toLiteral(0)));
+            requireConstantText(arguments.get(1), "The pattern of regexp_extract");
+            requireConstantInteger(allArguments.get(2), "The group of regexp_extract");
+            return callCoerced(ScalarFunction.REGEXP_EXTRACT, VARCHAR, allArguments, VARCHAR, VARCHAR, BIGINT);
+        });
         define("regexp_replace", 3, 4, Functions::bindRegexReplacement);
         define("regexp_like", 2, 2, arguments -> {
             requireConstantText(arguments.getLast(), "The pattern of regexp_like");
@@ -162,7 +178,16 @@ final class Functions {
                         requireTime(arguments.getFirst()),
                         requireConstantText(arguments.getLast(), "The format of to_char")));
         define("make_date", 3, 3, TimeFunctions::bindMakeDate);
-        define("to_timestamp", 1, 1, arguments -> TimeFunctions.bindEpochSeconds(arguments.getFirst()));
+        define(
+                "to_timestamp",
+                1,
+                2,
+                arguments -> arguments.size() == 1
+                        ? TimeFunctions.bindEpochSeconds(arguments.getFirst())
+                        : TimeParser.bind(arguments));
+        define("to_date", 2, 2, arguments -> cast(TimeParser.bind(arguments), Type.DATE));
+        define("date_add", 3, 3, TimeFunctions::bindAddition);
+        define("date_diff", 3, 3, TimeFunctions::bindDifference);
         define("date", 1, 1, arguments -> Casts.bind(arguments.getFirst(), new TypeName("date", List.of())));
         for (String field : List.of("year", "quarter", "month", "week", "day", "hour", "minute", "second")) {
             define(
@@ -185,6 +210,66 @@ final class Functions {
             value = Arithmetic.castToDecimal(value);
         }
         return choose(isEqual, new Literal(value.type(), null), value);
+    }
+
+    /** The arguments are a value, the two bounds in any order, and the number of buckets between them. */
+    private static Expression bindWidthBucket(List<Expression> arguments) {
+        List<Expression> numbers =
+                Coercions.unify(arguments.subList(0, 3).stream()
+                                .map(Coercions::requireNumber)
+                                .toList())
+                        .stream()
+                        .map(number -> number.type().isExactNumeric()
+                                ? Arithmetic.castToDecimal(number)
+                                : cast(number, DOUBLE))
+                        .toList();
+        Expression count = Coercions.coerce(arguments.getLast(), INTEGER);
+        Expression width = Arithmetic.subtract(numbers.getLast(), numbers.get(1));
+        Expression distance = Arithmetic.multiply(
+                Arithmetic.subtract(numbers.getFirst(), numbers.get(1)), bind("sign", List.of(width)));
+        Expression length = bind("abs", List.of(width));
+        Expression scaled = Arithmetic.multiply(distance, count);
+        // An exact quotient is rounded, so the remainder is removed first.
+        Expression dividend = scaled.type().isExactNumeric()
+                ? Arithmetic.subtract(scaled, Operators.bind("%", List.of(scaled, length)))
+                : scaled;
+        Expression isInvalid = or(List.of(
+                Operators.bind("<", List.of(count, toLiteral(1))), Operators.bind("=", List.of(width, toLiteral(0)))));
+        Expression index = call(
+                ScalarFunction.CASE,
+                INTEGER,
+                isInvalid,
+                Scalars.raise(
+                        INTEGER,
+                        ErrorCode.INVALID_VALUE,
+                        "width_bucket requires different bounds and a positive count"),
+                test(ScalarFunction.IS_NULL, count),
+                count,
+                Operators.bind("<", List.of(distance, toLiteral(0))),
+                Literal.of(INTEGER, -1),
+                Operators.bind(">=", List.of(distance, length)),
+                count,
+                cast(bind("floor", List.of(Arithmetic.divide(dividend, length))), INTEGER));
+        return Arithmetic.add(index, Literal.of(INTEGER, 1));
+    }
+
+    /** Returns a string that is never NULL, and is equal for two rows exactly if their {@code fields} are not distinct. */
+    static Expression encodeRow(List<Expression> fields) {
+        return joinStrings(
+                toLiteral(","),
+                fields.stream()
+                        .map(field -> cast(
+                                Types.isApproximate(field.type()) ? Arithmetic.add(field, toLiteral(0)) : field,
+                                VARCHAR))
+                        .map(text -> coalesce(
+                                call(
+                                        ScalarFunction.CONCAT,
+                                        VARCHAR,
+                                        cast(bind("octet_length", List.of(text)), VARCHAR),
+                                        toLiteral(":"),
+                                        text),
+                                EMPTY))
+                        .toList());
     }
 
     /** Text as the last of two arguments is a regular expression. */
@@ -266,7 +351,7 @@ final class Functions {
         throw createUnsupportedError(description + " must be an integer constant");
     }
 
-    static void requireArgumentCount(String name, List<Expression> arguments, int minCount, int maxCount) {
+    static void requireArgumentCount(String name, List<?> arguments, int minCount, int maxCount) {
         if (arguments.size() < minCount || arguments.size() > maxCount) {
             throw createInvalidError("The function " + name + " does not take " + arguments.size() + " arguments");
         }

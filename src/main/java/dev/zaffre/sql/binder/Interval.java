@@ -75,7 +75,7 @@ record Interval(Expression months, Expression days, Expression microseconds) {
                 .orElseThrow();
     }
 
-    private static Interval createField(BigDecimal count, String unit) {
+    static Interval createField(BigDecimal count, String unit) {
         return switch (unit.length() > 2 ? unit.replaceFirst("s$", "") : unit) {
             case "year", "yr", "y" ->
                 create(count.multiply(BigDecimal.valueOf(12)).setScale(0, RoundingMode.HALF_EVEN), 1, 0, 0);

@@ -69,7 +69,7 @@ public final class RelationBinder {
         BindContext context = new BindContext(query, columns, uniqueKeys);
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
         Relations.checkSize(root.relation());
-        return new LogicalQuery(root.relation(), root.fields(), query.columnNames(), context.hasReadClock());
+        return new LogicalQuery(root.relation(), root.fields(), query.columnNames(), context.isVolatile());
     }
 
     BoundRelation bindRoot(RelRoot root) {
@@ -80,6 +80,14 @@ public final class RelationBinder {
     }
 
     private BoundRelation bindNode(RelNode node) {
+        boolean wasInRepeatedQuery = context.isInRepeatedQuery;
+        context.isInRepeatedQuery |= context.query.repeatedNodes().contains(node);
+        BoundRelation bound = bindOperator(node);
+        context.isInRepeatedQuery = wasInRepeatedQuery;
+        return bound;
+    }
+
+    private BoundRelation bindOperator(RelNode node) {
         return switch (node) {
             case LogicalTableScan scan -> bindScan(context.query.getTable(scan));
             case LogicalValues placeholder -> bindPlaceholder(placeholder);
@@ -193,7 +201,8 @@ public final class RelationBinder {
                 getRowCount(sort.offset, 0),
                 getRowCount(sort.fetch, Relation.UNLIMITED));
         return new BoundRelation(
-                context.isRepeated(sort) ? Relations.breakTies(bound, input.fields(), columns) : bound, input.fields());
+                context.isInRepeatedQuery ? Relations.breakTies(bound, input.fields(), columns) : bound,
+                input.fields());
     }
 
     private static long getRowCount(@Nullable RexNode count, long defaultValue) {

@@ -16,21 +16,26 @@ import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Aggregation;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Types;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Rewrites a relation that a plan evaluates several times, so that its rows do not depend on the order of its input. */
 final class Repeatability {
     private Repeatability() {}
 
-    /** Breaks the ties of each LIMIT and window in {@code relation}, and makes its DOUBLE sums precise. */
+    /** Breaks the ties of each LIMIT and window in {@code relation}, seeds its random values and makes its DOUBLE sums precise. */
     static Relation makeRepeatable(Relation relation, ColumnRegistry columns) {
         return switch (Relations.mapInputs(relation, input -> makeRepeatable(input, columns))) {
             case Sort sort -> Relations.breakTies(sort, columns.list(Relations.findOutputs(sort)), columns);
+            case RandomColumn random ->
+                replaceRandomColumn(random, columns.list(Relations.findOutputs(random.input())), columns);
             case Window window ->
                 Relations.breakTies(window, columns.list(Relations.findOutputs(window.input())), columns);
             case Aggregate aggregate -> replaceApproximateSums(aggregate, columns);
@@ -43,6 +48,18 @@ final class Repeatability {
         return choose(
                 test(ScalarFunction.GREATER_THAN, count, toLiteral(0)),
                 call(ScalarFunction.PRECISE_SUM, Type.DOUBLE, powerSums));
+    }
+
+    /** Derives the random value of a row from the seed, its {@code fields}, and its number among the rows that equal it. */
+    static Relation replaceRandomColumn(RandomColumn random, List<ColumnReference> fields, ColumnRegistry columns) {
+        List<ColumnReference> keys = fields.stream().filter(columns::hasSqlType).toList();
+        WindowBuilder windows = new WindowBuilder(columns, _ -> false);
+        ColumnReference copyNumber = windows.addRowNumber(new WindowBuilder.Keys(keys, List.of()));
+        Expression value = call(
+                ScalarFunction.UNIFORM_HASH,
+                Type.DOUBLE,
+                Relations.<Expression>concatenate(List.of(toLiteral(random.seed()), copyNumber), keys));
+        return new Extend(windows.build(random.input(), null), Map.of(random.column(), value));
     }
 
     private static Relation replaceApproximateSums(Aggregate aggregate, ColumnRegistry columns) {

@@ -56,6 +56,10 @@ final class SubqueryBinder {
         this.inputs = new ArrayList<>(inputs);
     }
 
+    void setInput(int index, Relation input) {
+        inputs.set(index, input);
+    }
+
     Relation getInput(int index) {
         return inputs.get(index);
     }

@@ -29,8 +29,8 @@ final class TimeFormats {
             "A\\.[DM]\\.|A[DM]|B\\.C\\.|BC|CC|DAY|DY|D{1,3}|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IY{0,3}|J|MI|MM|MONTH|MON|MS|OF"
                     + "|P\\.M\\.|PM|Q|RM|S{4,5}|SS|TZ[HM]?|US|WW?|Y,YYY|Y{1,4}|[FT]M";
 
-    private static final Pattern PART = Pattern.compile("(?<fillMode>FM|fm)?(?<pattern>(?:Day|Dy|Month|Mon|" + PATTERNS
-            + "|" + PATTERNS.toLowerCase(Locale.ROOT) + ")(?:TH|th|SP)?)|\"[^\"]*\"?|(?s:.)");
+    static final Pattern PART = Pattern.compile("(?<fillMode>FM|fm)?(?<pattern>(?:Day|Dy|Month|Mon|" + PATTERNS + "|"
+            + PATTERNS.toLowerCase(Locale.ROOT) + ")(?:TH|th|SP)?)|\"[^\"]*\"?|(?s:.)");
 
     private TimeFormats() {}
 

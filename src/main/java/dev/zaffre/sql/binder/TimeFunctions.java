@@ -15,13 +15,17 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Types;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 
 /** Binds the functions that take dates and timestamps apart or construct them. */
 final class TimeFunctions {
     private static final Literal EPOCH = Literal.of(Type.TIMESTAMP, LocalDate.EPOCH.atStartOfDay());
+
+    private static final Literal MEAN_DAYS_PER_MONTH = Literal.of(Type.DOUBLE, 365.2425 / 12);
 
     private TimeFunctions() {}
 
@@ -61,6 +65,45 @@ final class TimeFunctions {
                         cast(fields.get(2), VARCHAR),
                         era),
                 Type.DATE);
+    }
+
+    /** Binds Trino's {@code date_add(unit, count, time)}. A date stays one if the unit is a day or longer. */
+    static Expression bindAddition(List<Expression> arguments) {
+        Interval unit = bindUnit(arguments.getFirst());
+        Expression time = requireTime(arguments.getLast());
+        Expression sum = unit.multiply(arguments.get(1)).addTo(time);
+        return unit.microseconds().equals(toLiteral(0)) ? cast(sum, time.type()) : sum;
+    }
+
+    /** Binds Trino's {@code date_diff(unit, start, end)}: the whole units between the two, negative if the end is earlier. */
+    static Expression bindDifference(List<Expression> arguments) {
+        Interval unit = bindUnit(arguments.getFirst());
+        List<Expression> times = Coercions.unify(
+                arguments.stream().skip(1).map(Functions::requireTime).toList());
+        if (unit.months().equals(toLiteral(0))) {
+            return Arithmetic.divide(
+                    Interval.subtract(times.getLast(), times.getFirst()).microseconds(), unit.toMicroseconds());
+        }
+        Expression monthCount = choose(
+                Operators.bind("<=", times),
+                countMonths(times.getFirst(), times.getLast()),
+                call(ScalarFunction.NEGATE, BIGINT, countMonths(times.getLast(), times.getFirst())));
+        return Arithmetic.divide(monthCount, unit.months());
+    }
+
+    private static Interval bindUnit(Expression name) {
+        return Interval.createField(
+                BigDecimal.ONE, requireConstantText(name, "A unit of time").toLowerCase(Locale.ROOT));
+    }
+
+    private static Expression countMonths(Expression earlier, Expression later) {
+        UnaryOperator<Expression> toFirstDay =
+                time -> call(ScalarFunction.DATE_TRUNC, Type.DATE, toLiteral("month"), cast(time, Type.DATE));
+        Expression dayCount = Arithmetic.subtract(toFirstDay.apply(later), toFirstDay.apply(earlier));
+        Expression count = cast(Arithmetic.divide(dayCount, MEAN_DAYS_PER_MONTH), BIGINT);
+        Expression isIncomplete =
+                Operators.bind(">", List.of(call(ScalarFunction.ADD_MONTHS, earlier.type(), earlier, count), later));
+        return choose(isIncomplete, Arithmetic.decrement(count), count);
     }
 
     static Expression callWithUnit(ScalarFunction function, List<Expression> arguments) {

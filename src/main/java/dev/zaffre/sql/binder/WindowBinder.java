@@ -35,7 +35,7 @@ final class WindowBinder {
 
     /** Returns the binder of the select list, whose input has the windows' results and has passed {@code conditions}. */
     ExpressionBinder bindWindows(List<RexNode> conditions) {
-        List<ColumnReference> repeatedFields = context.isRepeated(project)
+        List<ColumnReference> repeatedFields = context.isInRepeatedQuery
                 ? RelOptUtil.InputFinder.bits(concatenate(project.getProjects(), conditions), null).asList().stream()
                         .map(fields::get)
                         .toList()

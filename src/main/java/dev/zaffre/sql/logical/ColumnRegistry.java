@@ -74,6 +74,12 @@ public final class ColumnRegistry {
         return ids.stream().mapToObj(columns::get).toList();
     }
 
+    /** Returns false for a table's column of a nested or otherwise unsupported type. */
+    public boolean hasSqlType(ColumnReference column) {
+        Origin origin = origins.get(column);
+        return origin == null || origin.column().type() != null;
+    }
+
     public @Nullable Origin findOrigin(Expression expression) {
         return expression instanceof ColumnReference column ? origins.get(column) : null;
     }

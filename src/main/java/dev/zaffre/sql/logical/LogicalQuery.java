@@ -6,6 +6,6 @@ import java.util.List;
 /**
  * A logical plan and the columns of its result.
  *
- * @param readsClock whether the plan holds the current time, so that it is valid for one execution only
+ * @param isVolatile whether the plan holds the current time or a random seed, so that it is valid for one execution only
  */
-public record LogicalQuery(Relation root, List<ColumnReference> outputs, List<String> names, boolean readsClock) {}
+public record LogicalQuery(Relation root, List<ColumnReference> outputs, List<String> names, boolean isVolatile) {}

@@ -81,6 +81,9 @@ public sealed interface Relation {
     /** The columns of {@code input}, and others that are computed from them. */
     record Extend(Relation input, Map<ColumnReference, Expression> assignments) implements Relation {}
 
+    /** The columns of {@code input}, and a random DOUBLE. {@code seed} is for a rewrite that makes it repeatable. */
+    record RandomColumn(Relation input, ColumnReference column, long seed) implements Relation {}
+
     /** A join; {@code right} is the build or lookup side, and supplies the columns that both sides offer. */
     record Join(
             JoinKind kind,

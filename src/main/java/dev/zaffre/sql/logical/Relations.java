@@ -16,6 +16,7 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.OrderKey;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
@@ -93,6 +94,7 @@ public final class Relations {
             case Scan _, Values _ -> List.of();
             case Filter filter -> List.of(filter.input());
             case Extend extend -> List.of(extend.input());
+            case RandomColumn random -> List.of(random.input());
             case Aggregate aggregate -> List.of(aggregate.input());
             case Expand expand -> List.of(expand.input());
             case Sort sort -> List.of(sort.input());
@@ -112,6 +114,7 @@ public final class Relations {
                 new Aggregate(mapper.apply(aggregate.input()), aggregate.keys(), aggregate.aggregations());
             case Expand expand -> new Expand(mapper.apply(expand.input()), expand.columns(), expand.projectionLists());
             case Sort sort -> new Sort(mapper.apply(sort.input()), sort.order(), sort.offset(), sort.limit());
+            case RandomColumn random -> new RandomColumn(mapper.apply(random.input()), random.column(), random.seed());
             case Window window -> window.withInput(mapper.apply(window.input()));
             case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
             case Union union ->
@@ -138,7 +141,7 @@ public final class Relations {
     public static boolean isRepeatable(Relation relation) {
         return !containsNode(relation, node -> switch (node) {
             case Sort sort -> sort.dropsRows();
-            case Window _ -> true;
+            case Window _, RandomColumn _ -> true;
             case Scan scan -> scan.table().lookupKey() != null;
             case Aggregate aggregate ->
                 aggregate.aggregations().entrySet().stream()
@@ -174,10 +177,7 @@ public final class Relations {
             List<OrderKey> order, List<? extends Expression> fields, ColumnRegistry columns) {
         BitSet orderedIds = findIds(order.stream().map(OrderKey::column).toList());
         return OrderKey.listAscending(columns.list(subtract(findIds(fields), orderedIds)).stream()
-                .filter(column -> {
-                    ColumnRegistry.Origin origin = columns.findOrigin(column);
-                    return origin == null || origin.column().type() != null;
-                })
+                .filter(columns::hasSqlType)
                 .toList());
     }
 
@@ -187,6 +187,7 @@ public final class Relations {
             case Scan scan -> findIds(scan.columns().keySet());
             case Values values -> findIds(values.columns());
             case Filter filter -> findOutputs(filter.input());
+            case RandomColumn random -> unite(findOutputs(random.input()), findColumns(random.column()));
             case Extend extend ->
                 unite(findOutputs(extend.input()), findIds(extend.assignments().keySet()));
             case Aggregate aggregate ->
@@ -214,7 +215,7 @@ public final class Relations {
     public static List<? extends Expression> listExpressions(Relation relation) {
         return switch (relation) {
             case Scan scan -> scan.filters();
-            case Values _ -> List.of();
+            case Values _, RandomColumn _ -> List.of();
             case Filter filter -> filter.conjuncts();
             case Extend extend -> List.copyOf(extend.assignments().values());
             case Join join -> join.conditions();

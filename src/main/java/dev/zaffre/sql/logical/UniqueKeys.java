@@ -9,6 +9,7 @@ import dev.zaffre.sql.logical.Relation.Expand;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
@@ -45,6 +46,7 @@ public record UniqueKeys(Catalog catalog) {
             case Values values -> values.rows().size() <= 1;
             case Filter filter -> isUnique(filter.input(), columns);
             case Extend extend -> isUnique(extend.input(), columns);
+            case RandomColumn random -> isUnique(random.input(), columns);
             case Window window -> isUnique(window.input(), columns);
             case Aggregate aggregate -> columns.containsAll(aggregate.keys());
             case Sort sort -> sort.limit() <= 1 || isUnique(sort.input(), columns);

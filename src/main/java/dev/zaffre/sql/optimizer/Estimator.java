@@ -23,6 +23,7 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.RankLimit;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
@@ -137,6 +138,7 @@ public final class Estimator {
             case Values values -> values.rows().size();
             case Filter filter -> estimateRowCount(filter.input()) * estimateSelectivity(filter.conjuncts());
             case Extend extend -> estimateRowCount(extend.input());
+            case RandomColumn random -> estimateRowCount(random.input());
             case Window window -> estimateWindow(window);
             case Expand expand ->
                 estimateRowCount(expand.input()) * expand.projectionLists().size();

@@ -21,6 +21,7 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.RankLimit;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
@@ -67,6 +68,12 @@ final class PredicatePushdown {
             case Aggregate aggregate
             when !aggregate.keys().isEmpty() -> pushOnKeys(aggregate, aggregate.keys(), conjuncts);
             case Window window -> pushOnKeys(limitRanks(window, conjuncts), window.partitionKeys(), conjuncts);
+            case RandomColumn random -> {
+                List<Expression> remaining = new ArrayList<>(conjuncts);
+                BitSet inputIds = Relations.findOutputs(random.input());
+                List<Expression> onInput = Relations.extract(remaining, conjunct -> readsOnly(conjunct, inputIds));
+                yield Relations.filter(Relations.mapInputs(random, input -> push(input, onInput)), remaining);
+            }
             case Union union -> pushIntoUnion(union, conjuncts);
             case Join join -> pushIntoJoin(join, conjuncts);
             default -> stop(relation, conjuncts);

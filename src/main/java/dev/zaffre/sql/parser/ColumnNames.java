@@ -22,6 +22,9 @@ import org.apache.calcite.sql.validate.SqlValidatorUtil;
 
 /** Gives output columns the names that PostgreSQL does. Those may repeat, whereas Calcite needs unique aliases. */
 final class ColumnNames {
+    /** A hidden column that is NULL only where an outer join found no row of its table. No name in a query has a line break. */
+    static final String ROW_MARKER = "row\nmarker";
+
     private static final String ANONYMOUS = "?column?";
     private static final Pattern OPERATOR_NAME = Pattern.compile("and|or|not|in|i?like|(not|is|between) .*|\\W.*");
 

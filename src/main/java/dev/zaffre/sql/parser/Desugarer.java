@@ -34,6 +34,7 @@ final class Desugarer {
                     entry("fetch next row", "fetch next 1 row"),
                     entry("as not materialized", "as"),
                     entry("as materialized (", "as ("),
+                    entry("timestamp with time zone", "timestamptz"),
                     entry("timestamp without time zone", "timestamp"))
             .stream()
             .map(Desugarer::createSynonym)
@@ -71,7 +72,12 @@ final class Desugarer {
         }
         Token token = get(index);
         if (token.is("^")) {
-            rewritePower(index);
+            rewriteAsCall(index, 1, "power");
+        } else if (matches(index, List.of("at", "time", "zone"))) {
+            rewriteAsCall(index, 3, "at_timezone");
+        } else if (matches(index, List.of("generate_series", "("))
+                && get(index - 1).isAnyOf("from", "join", ",")) {
+            rewriteSeries(index);
         } else if (matches(index, List.of("=", "any", "(", "array", "["))) {
             rewriteArrayComparison(index, "in (");
         } else if (token.isAnyOf("<>", "!=") && matches(index + 1, List.of("all", "(", "array", "["))) {
@@ -106,12 +112,22 @@ final class Desugarer {
         }
     }
 
-    /** Rewrites {@code a ^ b} as a call. Signs and casts bind more tightly than ^, and other operators less. */
-    private void rewritePower(int index) {
+    /** Rewrites an infix operator of {@code tokenCount} tokens. Signs and casts bind more tightly, and other operators less. */
+    private void rewriteAsCall(int index, int tokenCount, String functionName) {
         int start = findOperandStart(index - 1);
-        replace(findOperandEnd(index + 1), 0, ")");
-        replace(index, 1, ",");
-        replace(start, 0, "power(");
+        replace(findOperandEnd(index + tokenCount), 0, ")");
+        replace(index, tokenCount, ",");
+        replace(start, 0, functionName + "(");
+    }
+
+    /** Rewrites the table function as a derived table, whose column has the name of the table. */
+    private void rewriteSeries(int index) {
+        int end = findPartner(index + 1, 1) + 1;
+        int aliasIndex = get(end).is("as") ? end + 1 : end;
+        Token name = get(isName(aliasIndex) ? aliasIndex : index);
+        replace(end, 0, isName(aliasIndex) ? "as )" : "as ) generate_series");
+        replace(end + 1, 0, List.of(name));
+        replace(index, 1, "(select \"" + Operation.SERIES + "\"");
     }
 
     /** Returns the index of the first token of the operand that ends at {@code lastIndex}. */
@@ -124,7 +140,10 @@ final class Desugarer {
             }
             if (get(start - 1).isAnyOf(".", "::")) {
                 start -= 2;
-            } else if (get(start).is("precision") || isFilterClause(start - 1) || isFilterClause(start)) {
+            } else if (get(start).is("precision")
+                    || isTypedLiteral(start - 1)
+                    || continuesCall(start - 1)
+                    || continuesCall(start)) {
                 start--;
             } else {
                 break;
@@ -147,14 +166,23 @@ final class Desugarer {
             end = (get(end).isAnyOf("(", "case") ? findPartner(end, 1) : end) + 1;
             if (get(end).isAnyOf(".", "::")) {
                 end++;
-            } else if (!isFilterClause(end)) {
+            } else if (!continuesCall(end)) {
                 return Math.min(end, tokens.size() - 1);
             }
         }
     }
 
-    private boolean isFilterClause(int index) {
-        return matches(index - 1, List.of(")", "filter", "("));
+    private boolean isTypedLiteral(int index) {
+        return get(index + 1).kind() == Token.Kind.STRING
+                && get(index).kind() == Token.Kind.WORD
+                && DialectRewriter.LITERAL_TYPES.contains(get(index).text());
+    }
+
+    /** Returns whether the token at {@code index} is the FILTER, OVER or window name of a call. */
+    private boolean continuesCall(int index) {
+        return matches(index - 1, List.of(")", "filter", "("))
+                || matches(index - 1, List.of(")", "over"))
+                || (matches(index - 2, List.of(")", "over")) && get(index).isName());
     }
 
     private boolean endsOperand(int index) {

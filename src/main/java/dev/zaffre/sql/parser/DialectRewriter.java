@@ -29,7 +29,7 @@ final class DialectRewriter {
 
     private static final Set<String> OPERATORS =
             Set.of("and or not is in like ilike between + - * / % || ~ :: = <> != < <= > >=".split(" "));
-    private static final Set<String> LITERAL_TYPES =
+    static final Set<String> LITERAL_TYPES =
             Set.of("date", "time", "timestamp", "timestamptz", "decimal", "numeric", "uuid");
     private static final Pattern INTERVAL_UNIT =
             Pattern.compile("(year|quarter|month|week|day|hour|minute|second|millisecond|microsecond)s?");
@@ -218,9 +218,10 @@ final class DialectRewriter {
     private boolean rewriteSeparator(Token word) {
         Group group = groups.getFirst();
         switch (group.functionName + " " + word.text()) {
-            case "cast as" -> {
+            case "cast as", "try_cast as" -> {
                 emit(")", word);
-                emitCast(readTypeName(), word);
+                TypeName target = readTypeName();
+                emitCast(new TypeName(target.name(), target.parameters(), group.functionName.equals("try_cast")), word);
                 if (!peek(0).is(")")) {
                     throw peek(0).createSyntaxError();
                 }
@@ -279,12 +280,12 @@ final class DialectRewriter {
     }
 
     private boolean rewriteFunction(Token word) {
-        if (!peek(0).is("(") || !word.isAnyOf("cast", "extract", "substring", "position", "trim")) {
+        if (!peek(0).is("(") || !word.isAnyOf("cast", "try_cast", "extract", "substring", "position", "trim")) {
             return false;
         }
         index++;
         openGroup(word.text(), word);
-        if (word.is("cast")) {
+        if (word.isAnyOf("cast", "try_cast")) {
             emit("((", word);
             return true;
         }

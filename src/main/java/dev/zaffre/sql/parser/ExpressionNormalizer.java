@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -36,6 +38,7 @@ final class ExpressionNormalizer {
     private final FunctionNames functionNames;
     private final UnaryOperator<SqlNode> queryNormalizer;
     private final Map<Operation, OpaqueFunction> constants = new HashMap<>();
+    private final Set<String> countedTables = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private List<SqlNode> namedWindows = List.of();
     private int depth;
     private int nodeCount;
@@ -198,6 +201,17 @@ final class ExpressionNormalizer {
         if (Operation.AGGREGATE_NAMES.contains(name) || call.getFunctionQuantifier() != null) {
             return normalizeAggregate(call, List.of());
         }
+        if (name.equals("if") && (call.operandCount() == 2 || call.operandCount() == 3)) {
+            SqlNode otherwise =
+                    call.operandCount() == 3 ? call.operand(2) : SqlLiteral.createNull(call.getParserPosition());
+            return createCall("case", call, normalizeAll(List.of(call.operand(0), call.operand(1), otherwise)));
+        }
+        if (name.equals("random")) {
+            // Calcite would merge calls that have the same name.
+            int lineNumber = RewrittenSql.getLineNumber(call);
+            return new OpaqueFunction(name + " " + lineNumber, new Operation.Named(name, lineNumber))
+                    .createCall(call.getParserPosition(), normalizeAll(call.getOperandList()));
+        }
         if (call.getOperator() instanceof SqlUnresolvedFunction) {
             functionNames.requireKnown(name, source.getPosition(call));
         }
@@ -220,12 +234,24 @@ final class ExpressionNormalizer {
     /** Returns the arguments of an aggregate or window function; {@code count(*)} has none. */
     List<SqlNode> normalizeArguments(SqlCall call) {
         functionNames.requireKnown(getName(call), source.getPosition(call));
-        boolean countsRows = getName(call).equals("count")
-                && call.operandCount() == 1
-                && call.operand(0) instanceof SqlIdentifier identifier
-                && identifier.isStar()
-                && identifier.names.size() == 1;
-        return countsRows ? List.of() : normalizeAll(call.getOperandList());
+        SqlNode counted = getName(call).equals("count") && call.operandCount() == 1 ? call.operand(0) : null;
+        return switch (counted) {
+            case SqlIdentifier star when star.isStar() && star.names.size() == 1 -> List.of();
+            case SqlIdentifier star
+            when star.isStar() -> {
+                countedTables.add(star.names.get(star.names.size() - 2));
+                yield List.of(star.setName(star.names.size() - 1, ColumnNames.ROW_MARKER));
+            }
+            case SqlCall row
+            when getName(row).equals("row") ->
+                List.of(createCall(Operation.ROW_KEY, row, normalizeAll(row.getOperandList())));
+            case null, default -> normalizeAll(call.getOperandList());
+        };
+    }
+
+    /** Returns whether an expression so far has {@code count(tableName.*)}. */
+    boolean isCounted(String tableName) {
+        return countedTables.contains(tableName);
     }
 
     List<SqlNode> normalizeOrderKeys(List<SqlNode> order) {

@@ -94,7 +94,7 @@ final class Keywords {
             case "exclude" -> previous.isAnyOf("preceding", "following", "row") ? "EXCLUDE in a frame is" : null;
             case "similar" -> next.is("to") ? "SIMILAR TO is" : null;
             case "ties" -> previous.is("with") && !next.is("as") ? "FETCH WITH TIES is" : null;
-            case "zone" -> previous.is("time") ? "Time zones are" : null;
+            case "generate_series" -> next.is("(") ? "generate_series outside FROM is" : null;
             case "lateral", "tablesample", "collate", "array", "into" ->
                 word.text().toUpperCase(Locale.ROOT) + " is";
             case "array_agg" -> next.is("(") ? "Arrays are" : null;

@@ -89,6 +89,7 @@ final class MergedColumns {
         if (!(from instanceof SqlJoin join)) {
             String table = requireNonNull(SqlValidatorUtil.alias(from));
             return requireNonNull(validator.getNamespace(from)).getRowType().getFieldNames().stream()
+                    .filter(name -> !name.equals(ColumnNames.ROW_MARKER))
                     .map(name -> new FromColumn(
                             columnNames.getOriginalName(name),
                             new SqlIdentifier(List.of(table, name), from.getParserPosition()),

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
@@ -21,6 +24,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SelectScope;
@@ -79,6 +83,42 @@ final class NameValidator extends SqlValidatorImpl {
         expandGroupByAll(select);
         new WindowFilters(select, this, source).moveIntoCondition();
         super.validateSelect(select, targetRowType);
+    }
+
+    @Override
+    protected void validateNamespace(SqlValidatorNamespace namespace, RelDataType targetRowType) {
+        if (namespace.getNode() instanceof TableAlias table) {
+            completeAliases(table.getColumnAliases(), table.operand(0));
+        }
+        super.validateNamespace(namespace, targetRowType);
+    }
+
+    @Override
+    protected void validateFrom(SqlNode from, RelDataType targetRowType, SqlValidatorScope scope) {
+        if (from instanceof TableAlias table && !table.getColumnAliases().isEmpty()) {
+            completeAliases(table.getColumnAliases(), table.operand(0));
+        }
+        super.validateFrom(from, targetRowType, scope);
+    }
+
+    @Override
+    public void validateWithItem(SqlWithItem item) {
+        if (item.columnList != null) {
+            completeAliases(item.columnList, item.query);
+        }
+        super.validateWithItem(item);
+    }
+
+    /** The columns of {@code table} after those that have {@code aliases} keep their names. */
+    private void completeAliases(List<SqlNode> aliases, SqlNode table) {
+        Set<String> usedAliases = aliases.stream()
+                .map(alias -> alias.toString().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toCollection(HashSet::new));
+        List<String> names = requireNonNull(getNamespace(table)).getRowType().getFieldNames();
+        while (aliases.size() < names.size()) {
+            aliases.add(new SqlIdentifier(
+                    columnNames.createAlias(names.get(aliases.size()), usedAliases), table.getParserPosition()));
+        }
     }
 
     @Override
@@ -311,7 +351,10 @@ final class NameValidator extends SqlValidatorImpl {
             }
             for (SqlNode expanded : expandStar(SqlNodeList.of(item), select, false)) {
                 SqlIdentifier column = (SqlIdentifier) SqlUtil.stripAs(expanded);
-                items.add(SqlValidatorUtil.addAlias(column, columnNames.createAlias(column.names.getLast(), aliases)));
+                if (!column.names.getLast().equals(ColumnNames.ROW_MARKER)) {
+                    items.add(SqlValidatorUtil.addAlias(
+                            column, columnNames.createAlias(column.names.getLast(), aliases)));
+                }
             }
         }
         select.setSelectList(new SqlNodeList(items, select.getSelectList().getParserPosition()));

@@ -35,6 +35,12 @@ public sealed interface Operation {
     /** The name of the group key that stands for GROUP BY ALL. */
     String GROUP_BY_ALL = "?all";
 
+    /** The name of the only select item of the derived table that stands for {@code generate_series}. */
+    String SERIES = "?series";
+
+    /** The name of the function that encodes a row value for {@code count}. */
+    String ROW_KEY = "?row key";
+
     Set<String> AGGREGATE_NAMES =
             Set.of(("count sum min max avg any_value arbitrary bool_and bool_or every grouping count_if"
                             + " stddev stddev_samp stddev_pop variance var_samp var_pop corr covar_samp covar_pop regr_slope regr_intercept"

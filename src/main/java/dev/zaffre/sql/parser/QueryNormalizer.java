@@ -12,6 +12,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
@@ -22,6 +23,7 @@ import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a parsed query with opaque expressions, and names its output columns. */
@@ -40,7 +42,7 @@ final class QueryNormalizer {
     QueryNormalizer(RewrittenSql source, ColumnNames columnNames, FunctionNames functionNames) {
         this.source = source;
         this.columnNames = columnNames;
-        this.expressions = new ExpressionNormalizer(source, columnNames, functionNames, this::normalize);
+        this.expressions = new ExpressionNormalizer(source, columnNames, functionNames, this::normalizeSubquery);
     }
 
     /** Normalizes a query or an item of FROM. */
@@ -48,13 +50,16 @@ final class QueryNormalizer {
         return expressions.descend(node, () -> switch (node) {
             case SqlIdentifier table -> table;
             case SqlSelect select -> expressions.withNamedWindows(select, () -> normalizeSelect(select));
-            case SqlOrderBy sort ->
-                new SqlOrderBy(
+            case SqlOrderBy sort -> {
+                SqlNodeList order =
+                        expressions.withNamedWindows(sort.query, () -> mapList(sort.orderList, this::normalizeKey));
+                yield new SqlOrderBy(
                         sort.getParserPosition(),
                         normalize(sort.query instanceof SqlOrderBy inner ? selectAll(inner) : sort.query),
-                        expressions.withNamedWindows(sort.query, () -> mapList(sort.orderList, this::normalizeKey)),
+                        order,
                         checkRowCount(sort.offset),
                         checkRowCount(sort.fetch));
+            }
             case SqlWith with -> {
                 SqlWith copy = SqlNode.clone(with);
                 copy.withList = mapList(with.withList, this::normalize);
@@ -70,6 +75,12 @@ final class QueryNormalizer {
             case SqlJoin join -> normalizeJoin(join);
             default -> normalizeOperator((SqlCall) node);
         });
+    }
+
+    /** In ORDER BY, Calcite takes the name of a WITH query for a column unless a SELECT encloses it. */
+    private SqlNode normalizeSubquery(SqlNode query) {
+        SqlNode unordered = query instanceof SqlOrderBy sort ? sort.query : query;
+        return normalize(unordered instanceof SqlWith ? selectAll(query) : query);
     }
 
     /** Calcite cannot validate an ORDER BY or LIMIT directly above another. */
@@ -93,7 +104,10 @@ final class QueryNormalizer {
 
     private SqlNode normalizeOperator(SqlCall call) {
         return switch (call.getKind()) {
-            case UNION, INTERSECT, EXCEPT, AS -> mapOperands(call, this::normalize);
+            case UNION, INTERSECT, EXCEPT -> mapOperands(call, this::normalize);
+            case AS ->
+                new TableAlias(
+                        call.getOperandList().stream().map(this::normalize).toList(), call.getParserPosition());
             case VALUES -> mapOperands(call, row -> mapOperands((SqlCall) row, expressions::normalize));
             default ->
                 throw source.getPosition(call).createError(ErrorCode.UNSUPPORTED, "Table functions are not supported");
@@ -118,9 +132,6 @@ final class QueryNormalizer {
                 windowFilters.isEmpty() ? null : OpaqueFunction.createCall(Operation.LIST, select, windowFilters));
         copy.setOperand(WINDOW_CLAUSE_INDEX, new SqlNodeList(select.getParserPosition()));
         copy.setSelectList(mapList(items, item -> normalizeSelectItem(item, aliases)));
-        if (select.getFrom() != null) {
-            copy.setFrom(normalize(select.getFrom()));
-        }
         if (select.getWhere() != null) {
             copy.setWhere(expressions.normalizeCondition(select.getWhere()));
         }
@@ -140,7 +151,29 @@ final class QueryNormalizer {
         if (select.getHaving() != null) {
             copy.setHaving(expressions.normalizeCondition(select.getHaving()));
         }
+        if (select.getFrom() != null) {
+            copy.setFrom(addRowMarkers(normalize(select.getFrom())));
+        }
         return copy;
+    }
+
+    /** Adds {@link ColumnNames#ROW_MARKER} to the tables of a normalized FROM clause whose rows are counted. */
+    private SqlNode addRowMarkers(SqlNode from) {
+        if (from instanceof SqlJoin join) {
+            join.setLeft(addRowMarkers(join.getLeft()));
+            join.setRight(addRowMarkers(join.getRight()));
+            return join;
+        }
+        String tableName = SqlValidatorUtil.alias(from);
+        if (tableName == null || !expressions.isCounted(tableName)) {
+            return from;
+        }
+        SqlSelect marked = selectAll(from);
+        marked.getSelectList()
+                .add(SqlValidatorUtil.addAlias(
+                        expressions.normalize(SqlLiteral.createBoolean(true, from.getParserPosition())),
+                        ColumnNames.ROW_MARKER));
+        return SqlValidatorUtil.addAlias(marked, tableName);
     }
 
     private SqlNode normalizeSelectItem(SqlNode item, Set<String> aliases) {

@@ -20,6 +20,7 @@ import dev.zaffre.sql.logical.Relation.Expand;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
@@ -110,6 +111,15 @@ public final class Fragmenter {
                 plan(filter.input(), listColumns(concatenate(required, filter.conjuncts())))
                         .project(filter.conjuncts(), required, Map.of());
             case Extend extend -> planExtend(extend, required);
+            case RandomColumn random -> {
+                RowStream input = plan(
+                        random.input(),
+                        required.stream()
+                                .filter(column -> !column.equals(random.column()))
+                                .toList());
+                yield input.append(PlanNode.RandomColumn::new, concatenate(input.layout(), List.of(random.column())))
+                        .select(required);
+            }
             case Expand expand -> planExpand(expand, required);
             case Union union -> planUnion(union, required);
             case Aggregate aggregate -> planAggregate(aggregate, required, aggregate.keys());

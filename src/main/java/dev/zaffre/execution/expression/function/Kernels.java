@@ -7,6 +7,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
+import java.time.ZoneId;
 import java.util.Objects;
 
 /** Chooses the kernel of a call. */
@@ -30,7 +31,11 @@ public final class Kernels {
                 new FloatingKernel(call);
             case LIKE -> new LikeKernel(call, memory);
             case REGEXP_LIKE -> new RegexKernel(getLiteralText(call, 1));
-            case REGEXP_EXTRACT -> new RegexExtractKernel(getLiteralText(call, 1));
+            case REGEXP_EXTRACT -> new RegexExtractKernel(call);
+            case MD5 -> new Md5Kernel();
+            case TO_LOCAL_TIME, FROM_LOCAL_TIME ->
+                new TimeZoneKernel(
+                        call.function(), ZoneId.of(getLiteralText(call, 1)).getRules());
             case REGEXP_REPLACE -> new RegexReplaceKernel(call);
             case LENGTH, OCTET_LENGTH, POSITION, STARTS_WITH, ENDS_WITH, ASCII -> new StringMeasureKernel(call);
             case SUBSTRING, LEFT, RIGHT, LEFT_TRIM, RIGHT_TRIM, SPLIT_PART -> new StringSliceKernel(call);
@@ -44,7 +49,19 @@ public final class Kernels {
                 _ -> {
                     throw new ZaffreException(ErrorCode.valueOf(getLiteralText(call, 0)), getLiteralText(call, 1));
                 };
-            case AND, OR, NOT, IS_NULL, IS_NOT_NULL, IS_NOT_DISTINCT_FROM, IN, CASE, COALESCE, GREATEST, LEAST ->
+            case AND,
+                    OR,
+                    NOT,
+                    IS_NULL,
+                    IS_NOT_NULL,
+                    IS_NOT_DISTINCT_FROM,
+                    IN,
+                    CASE,
+                    COALESCE,
+                    GREATEST,
+                    LEAST,
+                    TRY_CAST,
+                    UNIFORM_HASH ->
                 throw new IllegalArgumentException(call.function() + " has an evaluator of its own");
         };
     }

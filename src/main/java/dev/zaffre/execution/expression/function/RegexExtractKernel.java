@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.Expression.Call;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class RegexExtractKernel implements Kernel {
     private final Pattern pattern;
 
-    RegexExtractKernel(String text) {
-        pattern = RegexKernel.compilePattern(text);
+    private final int groupIndex;
+
+    RegexExtractKernel(Call call) {
+        pattern = RegexKernel.compilePattern(Kernels.getLiteralText(call, 1));
+        long group = call.arguments().size() > 2
+                ? Long.parseLong(Kernels.getLiteralText(call, 2))
+                : Math.min(1, pattern.groupCount());
+        if (group < 0 || group > pattern.groupCount()) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_VALUE, "The regular expression '" + pattern + "' has no group " + group);
+        }
+        groupIndex = (int) group;
     }
 
     @Override
@@ -33,6 +46,6 @@ final class RegexExtractKernel implements Kernel {
 
     private @Nullable String findMatch(String text) {
         Matcher matcher = pattern.matcher(text);
-        return matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null;
+        return matcher.find() ? matcher.group(groupIndex) : null;
     }
 }

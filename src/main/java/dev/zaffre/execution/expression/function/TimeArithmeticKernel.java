@@ -21,7 +21,7 @@ record TimeArithmeticKernel(ScalarFunction function, Type type) implements Kerne
         }
     }
 
-    private long compute(long value, long amount) {
+    long compute(long value, long amount) {
         boolean isInfinite = InfiniteTimes.isInfinite(value, type);
         if (function == ScalarFunction.TIME_DIFFERENCE && (isInfinite || InfiniteTimes.isInfinite(amount, type))) {
             throw new ZaffreException(ErrorCode.ARITHMETIC_ERROR, "Cannot subtract with an infinite " + type);

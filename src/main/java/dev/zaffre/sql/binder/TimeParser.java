@@ -1,0 +1,112 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.choose;
+import static dev.zaffre.sql.logical.Scalars.test;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Binds {@code to_timestamp(text, format)}: a regular expression extracts the fields, and a cast checks their ranges. */
+final class TimeParser {
+    private static final String MONTH_NAMES = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec";
+
+    private final Expression text;
+    private final String format;
+
+    /** The pattern of each field of the format, in upper case, or the empty string for other text. */
+    private final List<String> patterns = new ArrayList<>();
+
+    private final List<String> regexParts = new ArrayList<>();
+
+    private TimeParser(Expression text, String format) {
+        this.text = text;
+        this.format = format;
+        for (Matcher part = TimeFormats.PART.matcher(format); part.find(); ) {
+            patterns.add(Objects.toString(part.group("pattern"), "")
+                    .toUpperCase(Locale.ROOT)
+                    .replace("MONTH", "MON"));
+            regexParts.add(
+                    switch (patterns.getLast()) {
+                        case "" ->
+                            part.group().matches("[\\p{Punct}\\s]")
+                                    ? "[[:punct:]\\s]*"
+                                    : Pattern.quote(part.group().replace("\"", ""));
+                        case "YYYY" -> "\\d{4}";
+                        case "MM", "DD", "HH24", "MI", "SS" -> "\\d\\d?";
+                        case "MON" -> "(?:" + MONTH_NAMES + ")[a-z]*";
+                        default ->
+                            throw createUnsupportedError(
+                                    "The pattern '" + part.group() + "' of to_date or to_timestamp is not supported");
+                    });
+        }
+    }
+
+    static Expression bind(List<Expression> arguments) {
+        return new TimeParser(
+                        Coercions.coerce(arguments.getFirst(), Type.VARCHAR),
+                        Functions.requireConstantText(arguments.getLast(), "The format of to_date or to_timestamp"))
+                .bindTimestamp();
+    }
+
+    private Expression bindTimestamp() {
+        Expression standardText = call(
+                ScalarFunction.CONCAT,
+                Type.VARCHAR,
+                extractField("YYYY", "0001"),
+                toLiteral("-"),
+                extractMonth(),
+                toLiteral("-"),
+                extractField("DD", "01"),
+                toLiteral(" "),
+                extractField("HH24", "00"),
+                toLiteral(":"),
+                extractField("MI", "00"),
+                toLiteral(":"),
+                extractField("SS", "00"),
+                toLiteral(patterns.contains("YYYY") ? "" : " BC"));
+        Expression matches = test(ScalarFunction.REGEXP_LIKE, text, createRegex(regexParts));
+        Expression error = Scalars.raise(
+                Type.TIMESTAMP, ErrorCode.INVALID_VALUE, "A text does not match the format '" + format + "'");
+        return choose(
+                matches, cast(standardText, Type.TIMESTAMP), choose(test(ScalarFunction.IS_NOT_NULL, text), error));
+    }
+
+    private Expression extractMonth() {
+        if (!patterns.contains("MON")) {
+            return extractField("MM", "01");
+        }
+        Expression name = call(
+                ScalarFunction.LOWER,
+                Type.VARCHAR,
+                call(ScalarFunction.LEFT, Type.VARCHAR, extractField("MON", ""), toLiteral(3)));
+        Expression position = call(ScalarFunction.POSITION, Type.INTEGER, toLiteral("---|" + MONTH_NAMES), name);
+        return cast(Arithmetic.divide(position, toLiteral("jan|".length())), Type.VARCHAR);
+    }
+
+    private Expression extractField(String pattern, String defaultText) {
+        int index = patterns.indexOf(pattern);
+        if (index < 0) {
+            return toLiteral(defaultText);
+        }
+        List<String> parts = new ArrayList<>(regexParts);
+        parts.set(index, "(" + parts.get(index) + ")");
+        return call(ScalarFunction.REGEXP_EXTRACT, Type.VARCHAR, text, createRegex(parts));
+    }
+
+    private static Expression createRegex(List<String> parts) {
+        return toLiteral("(?i)^\\s*" + String.join("", parts) + "(?:\\D|$)");
+    }
+}

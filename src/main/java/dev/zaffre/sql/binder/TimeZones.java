@@ -1,0 +1,69 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.parser.Operation;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.rex.RexNode;
+
+/**
+ * Binds AT TIME ZONE. An instant is a TIMESTAMP in UTC, so the direction of the conversion follows from the syntax of the
+ * operand rather than from its type.
+ */
+final class TimeZones {
+    private static final Set<String> INSTANT_FUNCTIONS = Set.of("now", "current_timestamp", "to_timestamp");
+
+    private enum TimeKind {
+        INSTANT,
+        LOCAL,
+        UNKNOWN
+    }
+
+    private TimeZones() {}
+
+    /** {@code values} are the bound {@code operands}: a time and the name of a zone. */
+    static Expression bindConversion(List<RexNode> operands, List<Expression> values) {
+        Functions.requireArgumentCount("at_timezone", values, 2, 2);
+        String name = Functions.requireConstantText(values.getLast(), "A time zone");
+        String zoneId = ZoneId.getAvailableZoneIds().stream()
+                .filter(name::equalsIgnoreCase)
+                .findFirst()
+                .orElseThrow(() -> createInvalidError(
+                        "Unknown time zone '" + name + "'; expected a name such as 'UTC' or 'Europe/Paris'"));
+        TimeKind kind = findKind(operands.getFirst());
+        if (kind == TimeKind.UNKNOWN && !zoneId.equals("UTC")) {
+            throw createInvalidError(
+                    "The operand of AT TIME ZONE '" + name
+                            + "' needs a cast: ::timestamptz converts from UTC to that zone, and ::timestamp from that zone to UTC");
+        }
+        return call(
+                kind == TimeKind.INSTANT ? ScalarFunction.TO_LOCAL_TIME : ScalarFunction.FROM_LOCAL_TIME,
+                Type.TIMESTAMP,
+                Coercions.coerce(values.getFirst(), Type.TIMESTAMP),
+                toLiteral(zoneId));
+    }
+
+    private static TimeKind findKind(RexNode time) {
+        List<RexNode> operands = ExpressionBinder.getOperands(time);
+        return switch (ExpressionBinder.findOperation(time)) {
+            case Operation.Cast cast when cast.target().name().equals("timestamptz") -> TimeKind.INSTANT;
+            case Operation.Cast cast when cast.target().name().equals("timestamp") -> TimeKind.LOCAL;
+            case Operation.Named named when INSTANT_FUNCTIONS.contains(named.name()) -> TimeKind.INSTANT;
+            case Operation.Named named
+            when named.name().equals("at_timezone") ->
+                findKind(operands.getFirst()) == TimeKind.INSTANT ? TimeKind.LOCAL : TimeKind.INSTANT;
+            case Operation.Named named when named.name().equals("date_trunc") -> findKind(operands.getLast());
+            case Operation.Named _
+            when operands.size() == 2 && ExpressionBinder.isInterval(operands.getLast()) ->
+                findKind(operands.getFirst());
+            case null, default -> TimeKind.UNKNOWN;
+        };
+    }
+}
