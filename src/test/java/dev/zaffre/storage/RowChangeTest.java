@@ -91,13 +91,15 @@ class RowChangeTest {
         Files.move(tables, root.resolve("moved"));
         Files.createFile(tables);
 
-        for (int id = 300; id < 306; id++) {
+        for (int id = 300; id < 303; id++) {
             append(writeSource(selectIds(id, id + 1)), null, null);
         }
         long deletedCount = delete("id IN (1, 101, 201)");
 
+        Files.delete(tables);
+        Files.move(root.resolve("moved"), tables);
         assertThat(deletedCount).isEqualTo(3);
-        assertThat(readIds()).hasSize(303);
+        assertThat(readIds()).hasSize(300).contains(300L, 301L, 302L);
     }
 
     @Test
