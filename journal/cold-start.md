@@ -42,3 +42,32 @@ Builds of table images now have their own level. On 8 shared cores with 40% of t
 The gain in the p99 is not established: in two earlier pairs it was 8.4 and 8.7 s before, and 11.1 and 11.5 s after, although
 there even the first query, which runs alone, differed as much. **Dashboards that need a new large column on a cold, loaded
 cluster still wait for seconds.** Writing and sending run on threads that the scheduler does not control.
+
+## The ahead-of-time cache, and one core
+
+On 100 one-core machines, dashboards timed out for minutes after a start. The warm-up alone, pinned to one core of a shared machine,
+in CPU-seconds of the process; two runs each, at the same time:
+
+| synthetic queries done | 1 | 10 | 100 | 300 |
+| --- | --- | --- | --- | --- |
+| No cache | 12.1, 13.9 | 16.5, 18.2 | 26.6, 28.9 | 41.0, 42.5 |
+| `-XX:AOTCache` of JDK 25, trained on the same run | 9.7, 10.8 | 14.3, 15.6 | 25.0, 26.8 | 38.1, 41.3 |
+
+The cache saves 2 to 3 s of class loading and no compilation. The JVM cannot archive its module graph, because the Vector API is an
+incubator module. It takes 81 MB, and 33 s of training for each build and JDK, so it was not adopted.
+
+The table also shows the real fault: **on one core, the 8 s warm-up ended before its first query.** The default is now 30 s divided
+by the cores, and at least 8 s.
+
+Under the load of [dimension changes](dimension-changes.md), from the moment that the cluster is ready; one run each, with all four
+nodes warming up on the same four cores:
+
+| cluster | warm-up | worst dashboard p99 of 10 s | refused or failed |
+| --- | --- | --- | --- |
+| New | 20 s | 10.7 s; below 0.3 s from the 14th second | 0 |
+| Restarted, with saved images | 20 s | 395 ms; 66 ms after 30 s | 0 |
+
+Without a warm-up, a new cluster's worst p99 was 13.9, 19.0 and 24.1 s, against 14.5, 14.6 and 16.5 s for 4a2007b.
+
+A new cluster still misses the target of 1 s, because its first queries wait for the first images. Building them at import would need
+a guess of the join keys, and would send every worker columns that no query reads; it was not built.
