@@ -37,10 +37,10 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1, help="of the query parameters, and of a new dataset")
     parser.add_argument("--rates", type=int, nargs="+", default=[80, 200, 400, 600, 800, 1000, 1300],
                         help="of the part load")
-    parser.add_argument("--server-cpus", default="0-15", help="of every engine")
-    parser.add_argument("--simulator-cpus", default="16-19", help="of Zaffre's lookup simulator")
-    parser.add_argument("--client-cpus", default="20-27", help="of the clients of Zaffre and Trino")
-    parser.add_argument("--memory-gb", type=int, default=72, help="for DuckDB, or for the heaps of all Trino nodes")
+    parser.add_argument("--server-cpus", default=Environment.server_cpus, help="of every engine")
+    parser.add_argument("--simulator-cpus", default=Environment.simulator_cpus, help="of Zaffre's lookup simulator")
+    parser.add_argument("--client-cpus", default=Environment.client_cpus, help="of the clients of Zaffre and Trino")
+    parser.add_argument("--memory-gb", type=int, default=Environment.memory_gb, help="for DuckDB, or for the heaps of all Trino nodes")
     return parser.parse_args()
 
 

@@ -14,10 +14,10 @@ class Environment:
 
     work_directory: Path
     data_directory: Path
-    server_cpus: str
-    simulator_cpus: str
-    client_cpus: str
-    memory_gb: int
+    server_cpus: str = "0-15"
+    simulator_cpus: str = "16-19"
+    client_cpus: str = "20-27"
+    memory_gb: int = 72
 
     def list_tables(self):
         return sorted(path for path in self.data_directory.iterdir() if path.is_dir())
