@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
@@ -33,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Times aggregations and sorts. It prints, for each shape whose name matches the pattern in the first argument, the
@@ -90,7 +92,23 @@ public final class OperatorBenchmark {
                 generateNumbers(Type.INTEGER, row -> draw(row, 1, 5)));
         List<Generator> twoKeys =
                 List.of(amount, generateStrings("brand_", 5000, false), generateStrings("channel_", 4, false));
+        Generator skewed =
+                generateNumbers(Type.BIGINT, row -> draw(row, 4, 10) == 0 ? -1 : drawSkewed(row, 20_000_000, 1000));
+        Generator product = generateNumbers(Type.BIGINT, row -> drawSkewed(row, 300_000, 3));
+        Generator margin = generateNumbers(Type.decimal(24, 2), row -> 2 * draw(row, 7, 50_000) - 10_000);
+        Generator quantity = export.getLast();
+        Generator partialCount = generateNumbers(Type.BIGINT, row -> 1 + draw(row, 1, 5));
+        Generator partialSum = generateNumbers(Type.decimal(38, 2), amount.function());
         return List.of(
+                createSums("sums-20k", 25_000_000, List.of(quantity, amount), twoKeys.subList(1, 3), true),
+                createSums("sums-40", 2_000_000, List.of(amount, margin), List.of(category), true),
+                createSums("sums-40-tiny", 100, List.of(amount, margin), List.of(category), true),
+                createSums("sums-1000", 25_000_000, List.of(amount), List.of(export.get(3)), true),
+                createSums("sums-skewed-small", 40_000, List.of(amount), List.of(product), true),
+                createSums("sums-merge", 15_000_000, List.of(partialCount, partialSum), List.of(customer), false),
+                createAggregation("group-skewed", 1, 15_000_000, LARGE_MEMORY, List.of(amount, skewed), true),
+                createSort("top-10-tiny", 1, 100, LARGE_MEMORY, export, 10),
+                createSort("top-10-small", 1, 10_000, LARGE_MEMORY, List.of(partialSum, id), 10),
                 createAggregation("group-none", 1, 25_000_000, LARGE_MEMORY, List.of(amount), true),
                 createAggregation("group-40", 1, 25_000_000, LARGE_MEMORY, List.of(amount, category), true),
                 createAggregation("group-40-small", 1, 10_000, LARGE_MEMORY, List.of(amount, category), true),
@@ -122,6 +140,13 @@ public final class OperatorBenchmark {
         return Math.unsignedMultiplyHigh(Hashing.combine(stream, row), bound);
     }
 
+    /** Draws one of {@code keyCount} sparse keys, with a probability proportional to 1 / (rank + rankOffset). */
+    private static long drawSkewed(long row, int keyCount, int rankOffset) {
+        double fraction = (double) draw(row, 8, 1 << 30) / (1 << 30);
+        long rank = (long) (rankOffset * Math.expm1(fraction * Math.log1p((double) keyCount / rankOffset)));
+        return Hashing.mix(rank) >>> 24;
+    }
+
     private static Generator generateNumbers(Type type, LongUnaryOperator function) {
         return new Generator(type, function, null, true);
     }
@@ -150,6 +175,21 @@ public final class OperatorBenchmark {
         List<Integer> keys = IntStream.range(1, columns.size()).boxed().toList();
         PlanNode.Aggregate node = new PlanNode.Aggregate(describeInput(columns), keys, calls, partial);
         return new Shape(name, taskCount, rowCount, memoryLimit, columns, new AggregateFactory(node));
+    }
+
+    private static Shape createSums(
+            String name, long rowCount, List<Generator> addends, List<Generator> keys, boolean partial) {
+        List<Generator> columns = Stream.concat(addends.stream(), keys.stream()).toList();
+        List<AggregateCall> calls = IntStream.range(0, addends.size())
+                .mapToObj(index -> new AggregateCall(
+                        Function.SUM,
+                        index,
+                        addends.get(index).type().scale() == 0 ? Type.BIGINT : Type.decimal(38, 2)))
+                .toList();
+        List<Integer> keyIndexes =
+                IntStream.range(addends.size(), columns.size()).boxed().toList();
+        PlanNode.Aggregate node = new PlanNode.Aggregate(describeInput(columns), keyIndexes, calls, partial);
+        return new Shape(name, 1, rowCount, LARGE_MEMORY, columns, new AggregateFactory(node));
     }
 
     private static Shape createSort(
@@ -183,7 +223,7 @@ public final class OperatorBenchmark {
 
     private static void report(Shape shape, ExecutorService executor) {
         MemoryPool pool = new MemoryPool("worker.memory_limit", shape.memoryLimit());
-        int repetitionCount = shape.rowCount() < 100_000 ? 2000 : REPETITION_COUNT;
+        int repetitionCount = shape.rowCount() < 100_000 ? (int) (20_000_000 / shape.rowCount()) : REPETITION_COUNT;
         List<Timing> timings = new ArrayList<>();
         for (int repetition = 0; repetition < repetitionCount; repetition++) {
             FragmentContext fragment = OperatorHarness.createFragment(
@@ -280,9 +320,14 @@ public final class OperatorBenchmark {
             boolean hasNulls = false;
             for (int row = 0; row < rowCount; row++) {
                 long value = generator.function().applyAsLong(nextRow + row);
-                values.setLong(row, value);
-                nulls.setByte(row, (byte) (value >>> 63));
-                hasNulls |= value < 0;
+                if (generator.type().getLayout() == Layout.INT128) {
+                    values.setLong(2L * row, value);
+                    values.setLong(2L * row + 1, value >> 63);
+                } else {
+                    values.setLong(row, value);
+                }
+                nulls.setByte(row, (byte) (value == -1 ? 1 : 0));
+                hasNulls |= value == -1;
             }
             Vector vector = new Vector(generator.type(), values, hasNulls ? nulls : null, generator.strings());
             if (generator.strings() != null && generator.isFlat()) {

@@ -10,14 +10,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** An operator that alternates between filling a {@link GroupTable} and emitting its groups. */
+/** An operator that alternates between filling an {@link AggregateTable} and emitting its groups. */
 abstract class AggregateOperator implements Operator {
     final OperatorContext context;
     final List<ScratchVector> columns;
     final SpillFile file;
-
-    @Nullable
-    GroupTable table;
 
     /** The batch that is not in the table yet. */
     @Nullable
@@ -98,11 +95,14 @@ abstract class AggregateOperator implements Operator {
         return null;
     }
 
-    /** Starts to emit the groups of the table, if there is one. */
-    final void emitTable() {
+    final boolean isInputFinished() {
+        return inputFinished;
+    }
+
+    /** Starts to emit the groups of {@code table}, if there is one. */
+    final void startOutput(@Nullable AggregateTable table) {
         if (table != null) {
             output = table.createOutput(columns, file);
-            table = null;
         }
     }
 }

@@ -11,7 +11,7 @@ import dev.zaffre.plan.AggregateCall;
 import org.jspecify.annotations.Nullable;
 
 /** COUNT_ROWS and COUNT. */
-final class CountAccumulator implements AdditiveAccumulator {
+final class CountAccumulator implements Accumulator {
     private final AggregateCall call;
     private final int offset;
 
@@ -45,29 +45,6 @@ final class CountAccumulator implements AdditiveAccumulator {
         Buffer values = target.prepareValues(count);
         RowFields.gatherValues(1, groups, count, offset, values);
         return new Vector(call.type(), values, null, null);
-    }
-
-    @Override
-    public boolean addsLongs() {
-        return true;
-    }
-
-    @Override
-    public boolean hasNulls(Batch batch) {
-        return getNulls(batch) != null;
-    }
-
-    @Override
-    public @Nullable Vector findAddends(Batch batch) {
-        return null;
-    }
-
-    @Override
-    public void addTotals(Buffer totals, int count, long[] groups) {
-        for (int index = 0; index < count; index++) {
-            long address = groups[index] + offset;
-            NativeMemory.setLong(address, NativeMemory.getLong(address) + totals.getLong(index));
-        }
     }
 
     private @Nullable Buffer getNulls(Batch batch) {

@@ -27,7 +27,7 @@ final class DirectIndex {
     private static final int NO_KEY = -1;
 
     private final MemoryContext memory;
-    private final Runnable beforeClear;
+
     private KeyRange[] ranges;
 
     /** Present for each key whose range was too large. */
@@ -41,9 +41,7 @@ final class DirectIndex {
     /** Negative while the index waits for its next attempt. */
     private long rowCountSinceRebuild;
 
-    /** {@code beforeClear} runs while the entries that are about to be removed are still valid. */
-    DirectIndex(int keyCount, MemoryContext memory, Runnable beforeClear) {
-        this.beforeClear = beforeClear;
+    DirectIndex(int keyCount, MemoryContext memory) {
         this.memory = memory;
         ranges = new KeyRange[keyCount];
         valueCodes = new ValueCodes[keyCount];
@@ -92,12 +90,11 @@ final class DirectIndex {
         entryCount += count;
     }
 
-    int getEntryCount() {
-        return entryCount;
-    }
-
-    long getGroup(int entry) {
-        return groupsByEntry.getLong(entry);
+    void gatherGroups(int[] entries, int rowCount, long[] groups) {
+        Buffer source = groupsByEntry;
+        for (int row = 0; row < rowCount; row++) {
+            groups[row] = source.getLong(entries[row]);
+        }
     }
 
     private static boolean hasSupportedEncodings(Batch keys) {
@@ -186,7 +183,7 @@ final class DirectIndex {
     }
 
     private void freeSlots() {
-        beforeClear.run();
+
         entryCount = 0;
         memory.free(slots);
         slots = Buffer.EMPTY;

@@ -2,6 +2,7 @@ package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.execution.spill.SpillReader;
 import dev.zaffre.execution.spill.SpillRun;
 import java.util.ArrayDeque;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An aggregation that emits each group once. It works in passes: the first reads the input, and whenever its table is
  * full, appends the groups to hash partitions on disk. Each partition is merged by a pass of its own, with another hash
- * seed, which may partition it again.
+ * seed, which may partition it again. The first pass begins with a {@link PackedTable} where it can, whose groups
+ * become input again if it cannot take all rows.
  */
 final class FinalAggregateOperator extends AggregateOperator {
     /** Exchanges partition with seed 0. */
@@ -22,6 +24,13 @@ final class FinalAggregateOperator extends AggregateOperator {
 
     private final Aggregation aggregation;
     private final ArrayDeque<Partition> pendingPartitions = new ArrayDeque<>();
+    private @Nullable GroupTable table;
+    private @Nullable PackedTable packedTable;
+    /** Present while the groups of {@link #packedTable} move to {@link #table}, as is the batch that is on its way. */
+    private @Nullable RowCursor packedGroups;
+
+    private @Nullable Batch packedBatch;
+    private boolean hasInput;
     private GroupFormat format;
     private long seed = FIRST_SEED;
     /** The partitions that the current pass has spilled to, if any. */
@@ -39,6 +48,13 @@ final class FinalAggregateOperator extends AggregateOperator {
     @Override
     void finishTable() {
         context.getFragment().queryMemory().markEmitting();
+        if (packedTable != null) {
+            if (packedGroups == null) {
+                startOutput(packedTable);
+                packedTable = null;
+            }
+            return;
+        }
         if (table == null && aggregation.keys().isEmpty()) {
             table = new GroupTable(format, seed, context);
         }
@@ -50,8 +66,10 @@ final class FinalAggregateOperator extends AggregateOperator {
     Batch advance() {
         if (writer != null) {
             writer = writer.advance() ? null : writer;
+        } else if (packedTable != null && packedGroups != null) {
+            movePackedGroups(packedTable, packedGroups);
         } else if (input != null) {
-            addToTable(input);
+            input = tryAddInput(input) ? null : input;
         } else if (reader != null) {
             readPartition(reader);
         } else if (!pendingPartitions.isEmpty() && file.flush()) {
@@ -62,7 +80,11 @@ final class FinalAggregateOperator extends AggregateOperator {
 
     @Override
     public boolean isFinished() {
-        return super.isFinished() && writer == null && reader == null && pendingPartitions.isEmpty();
+        return super.isFinished()
+                && packedTable == null
+                && writer == null
+                && reader == null
+                && pendingPartitions.isEmpty();
     }
 
     @Override
@@ -75,21 +97,56 @@ final class FinalAggregateOperator extends AggregateOperator {
     boolean releaseTable() {
         if (writer != null) {
             writer = writer.advance() ? null : writer;
+        } else if (packedTable != null && packedGroups != null) {
+            movePackedGroups(packedTable, packedGroups);
+        } else if (packedTable != null && packedTable.isFull(0)) {
+            packedGroups = packedTable.createCursor();
         } else if (table != null && table.isFull(0)) {
             spillTable(table);
         }
-        return writer != null;
+        return writer != null || packedGroups != null;
     }
 
-    private void addToTable(Batch batch) {
+    private boolean tryAddInput(Batch batch) {
+        if (!hasInput && aggregation.acceptsOwnOutput()) {
+            PackedFormat packedFormat = new PackedFormatPlanner(aggregation, false).planFormat(batch);
+            packedTable = packedFormat == null ? null : new PackedTable(packedFormat, seed, context);
+        }
+        hasInput = true;
+        if (packedTable == null) {
+            return tryAddToTable(batch);
+        }
+        if (packedTable.isFull(batch.rowCount()) || !packedTable.tryPack(batch)) {
+            packedGroups = packedTable.createCursor();
+            return false;
+        }
+        return packedTable.tryAdd(batch);
+    }
+
+    private void movePackedGroups(PackedTable source, RowCursor groups) {
+        if (packedBatch != null) {
+            packedBatch = tryAddToTable(packedBatch) ? null : packedBatch;
+        } else if (groups.hasRemaining()) {
+            packedBatch = aggregation.convertToInput(groups.read(columns, context.getBatchSize()));
+        } else {
+            source.close();
+            packedTable = null;
+            packedGroups = null;
+            if (isInputFinished()) {
+                finishPass();
+            }
+        }
+    }
+
+    private boolean tryAddToTable(Batch batch) {
         if (table == null) {
             table = new GroupTable(format, seed, context);
         }
         if (table.isFull(batch.rowCount())) {
             spillTable(table);
-        } else if (table.tryAdd(batch)) {
-            input = null;
+            return false;
         }
+        return table.tryAdd(batch);
     }
 
     private void spillTable(GroupTable fullTable) {
@@ -123,7 +180,8 @@ final class FinalAggregateOperator extends AggregateOperator {
 
     private void finishPass() {
         if (spilledPartitions.isEmpty()) {
-            emitTable();
+            startOutput(table);
+            table = null;
             return;
         }
         if (table != null) {

@@ -9,7 +9,6 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The row of a group, which holds its keys and the state of every aggregate, and the kernels that access it. */
 final class GroupFormat {
@@ -41,19 +40,6 @@ final class GroupFormat {
 
     List<KeyColumn> getKeyColumns() {
         return keyColumns;
-    }
-
-    /** Returns empty totals, if every aggregate is a count or a sum of longs. */
-    @Nullable
-    PendingTotals createPendingTotals(MemoryContext memory) {
-        List<AdditiveAccumulator> additives = new ArrayList<>();
-        for (Accumulator accumulator : accumulators) {
-            if (!(accumulator instanceof AdditiveAccumulator additive && additive.addsLongs())) {
-                return null;
-            }
-            additives.add(additive);
-        }
-        return new PendingTotals(additives, memory);
     }
 
     /** Returns the key columns of an input batch. */

@@ -1,11 +1,13 @@
 package dev.zaffre.execution.aggregate;
 
 /**
- * The arrays that one call of a {@link GroupTable} works in. The tables of a thread share them, since they would be half of
+ * The arrays that one call of an {@link AggregateTable} works in. The tables of a thread share them, since they would be half of
  * the garbage of a short query.
  */
 final class GroupScratch {
-    private static final ThreadLocal<GroupScratch> INSTANCE = ThreadLocal.withInitial(() -> new GroupScratch(0));
+    private static final int MIN_BATCH_SIZE = 4096;
+    private static final ThreadLocal<GroupScratch> INSTANCE =
+            ThreadLocal.withInitial(() -> new GroupScratch(MIN_BATCH_SIZE));
 
     final long[] groups;
     final long[] missedGroups;
@@ -16,6 +18,8 @@ final class GroupScratch {
     final int[] missedRows;
     final int[] newRows;
     final int[] foundRows;
+
+    private long[][] words = {};
 
     private GroupScratch(int batchSize) {
         groups = new long[batchSize];
@@ -29,9 +33,17 @@ final class GroupScratch {
         foundRows = new int[batchSize];
     }
 
+    /** Returns at least {@code wordCount} arrays for the words of a {@link PackedFormat}. */
+    long[][] getWords(int wordCount) {
+        if (words.length < wordCount) {
+            words = new long[wordCount][groups.length];
+        }
+        return words;
+    }
+
     static GroupScratch getForThread(int batchSize) {
         if (INSTANCE.get().groups.length < batchSize) {
-            INSTANCE.set(new GroupScratch(batchSize));
+            INSTANCE.set(new GroupScratch(Integer.highestOneBit(2 * batchSize - 1)));
         }
         return INSTANCE.get();
     }

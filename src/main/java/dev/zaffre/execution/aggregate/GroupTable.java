@@ -16,13 +16,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of an aggregation that are in memory. A batch is added in passes, so that cache misses overlap: hash the
+ * Groups with any keys and aggregates. A batch is added in passes, so that cache misses overlap: hash the
  * keys, probe the index, store the keys of new groups, verify those of the others, and run one loop for each aggregate.
  */
-final class GroupTable implements AutoCloseable {
+final class GroupTable implements AggregateTable {
     /** A smaller table stays in the cache, so that prefetching would only add passes. */
     private static final long MIN_PREFETCHED_BYTES = 512 << 10;
 
@@ -43,9 +42,6 @@ final class GroupTable implements AutoCloseable {
     /** Set by each call from outside, because a task moves between threads. */
     private GroupScratch scratch;
 
-    /** Absent from the first batch on that the direct index has entries for, but that it cannot add. */
-    private @Nullable PendingTotals pendingTotals;
-
     /** Creates a table, which is empty unless there are no keys. Its input must not be partitioned or ordered by the hash with {@code seed}. */
     GroupTable(GroupFormat format, long seed, OperatorContext context) {
         this.format = format;
@@ -58,33 +54,34 @@ final class GroupTable implements AutoCloseable {
         stringPages = new RowPages(stringMemory);
         hashIndex = new HashIndex(rows, memory);
         keyIndexes = IntStream.range(0, format.getKeyTypes().size()).toArray();
-        directIndex = new DirectIndex(keyIndexes.length, memory, this::flushTotals);
-        pendingTotals = format.createPendingTotals(memory);
+        directIndex = new DirectIndex(keyIndexes.length, memory);
+
         missedKeys = ScratchVector.createAll(format.getKeyTypes(), memory);
         if (keyIndexes.length == 0) {
             rows.createGroups(1);
         }
     }
 
-    int getGroupCount() {
+    @Override
+    public int getGroupCount() {
         return rows.getGroupCount();
     }
 
-    /** Returns whether {@link #tryAdd} would start to grow the index. */
-    boolean needsGrowth(Batch batch) {
+    @Override
+    public boolean needsGrowth(Batch batch) {
         return keyIndexes.length > 0 && hashIndex.getGrowthByteCount(batch.rowCount()) > 0;
     }
 
-    /** Returns whether the groups must leave memory before {@code rowCount} rows are added. A single group never has to. */
-    boolean isFull(int rowCount) {
+    @Override
+    public boolean isFull(int rowCount) {
         if (getGroupCount() <= 1 || hashIndex.isGrowing()) {
             return false;
         }
         return getGroupCount() >= HashIndex.MAX_GROUP_COUNT || !memory.canGrow(hashIndex.getGrowthByteCount(rowCount));
     }
 
-    /** Adds a batch, or does a part of growing the index and returns false; then call it again with the same batch. */
-    boolean tryAdd(Batch batch) {
+    @Override
+    public boolean tryAdd(Batch batch) {
         scratch = GroupScratch.getForThread(batchSize);
         if (keyIndexes.length == 0) {
             Arrays.fill(scratch.groups, 0, batch.rowCount(), rows.getAddress(0));
@@ -97,16 +94,16 @@ final class GroupTable implements AutoCloseable {
         Batch keys = format.selectKeys(batch);
         if (directIndex.prepare(keys, scratch.slotIndexes)) {
             findEntries(keys);
-            addToEntries(batch);
+            directIndex.gatherGroups(scratch.entries, batch.rowCount(), scratch.groups);
         } else {
             findGroupsByHash(keys, scratch.groups);
-            format.accumulate(batch, scratch.groups, stringPages);
         }
+        format.accumulate(batch, scratch.groups, stringPages);
         return true;
     }
 
-    /** Returns a source of every group, of which there is at least one. It closes the table after the last. */
-    SpillableOutput createOutput(List<ScratchVector> columns, SpillFile file) {
+    @Override
+    public SpillableOutput createOutput(List<ScratchVector> columns, SpillFile file) {
         return new SpillableOutput(
                 createCursor(rows.createIterator(), false),
                 memory.getUsedBytes(),
@@ -127,8 +124,7 @@ final class GroupTable implements AutoCloseable {
     }
 
     private RowCursor createCursor(GroupIterator iterator, boolean isRandomOrder) {
-        scratch = GroupScratch.getForThread(batchSize);
-        flushTotals();
+
         long meanGroupSize = format.getRowSize() + stringMemory.getUsedBytes() / Math.max(1, getGroupCount());
         return new RowCursor() {
             @Override
@@ -161,24 +157,6 @@ final class GroupTable implements AutoCloseable {
         }
         findGroupsByHash(new Batch(missCount, columns), scratch.missedGroups);
         directIndex.addGroups(scratch.missedGroups, missCount);
-    }
-
-    private void addToEntries(Batch batch) {
-        if (pendingTotals != null && pendingTotals.tryAdd(batch, scratch.entries, directIndex.getEntryCount())) {
-            return;
-        }
-        flushTotals();
-        pendingTotals = null;
-        for (int row = 0; row < batch.rowCount(); row++) {
-            scratch.groups[row] = directIndex.getGroup(scratch.entries[row]);
-        }
-        format.accumulate(batch, scratch.groups, stringPages);
-    }
-
-    private void flushTotals() {
-        if (pendingTotals != null) {
-            pendingTotals.flushTotals(directIndex, scratch.missedGroups);
-        }
     }
 
     private void findGroupsByHash(Batch keys, long[] target) {

@@ -12,11 +12,14 @@ final class PartialAggregateOperator extends AggregateOperator {
 
     private final GroupFormat format;
     private final ReductionPolicy policy;
+    private final PackedFormatPlanner formatPlanner;
+    private @Nullable AggregateTable table;
     private long[] singleRowGroups = new long[0];
 
     PartialAggregateOperator(Aggregation aggregation, boolean combinesStreams, OperatorContext context) {
         super(aggregation, context);
         format = new GroupFormat(aggregation, context.getMemory());
+        formatPlanner = new PackedFormatPlanner(aggregation, true);
         policy = new ReductionPolicy(combinesStreams);
     }
 
@@ -47,10 +50,23 @@ final class PartialAggregateOperator extends AggregateOperator {
         return true;
     }
 
+    private void emitTable() {
+        startOutput(table);
+        table = null;
+    }
+
     private void addToTable(Batch batch) {
+        if (table instanceof PackedTable packed && !packed.tryPack(batch)) {
+            formatPlanner.recordReplacement(packed);
+            emitTable();
+            return;
+        }
         if (table == null) {
-            table = new GroupTable(format, SEED, context);
-            policy.startTable();
+            PackedFormat packedFormat = formatPlanner.planFormat(batch);
+            table = packedFormat == null
+                    ? new GroupTable(format, SEED, context)
+                    : new PackedTable(packedFormat, SEED, context);
+            policy.startTable(packedFormat != null);
         }
         if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount(), format.selectKeys(batch)))
                 || table.isFull(batch.rowCount())) {

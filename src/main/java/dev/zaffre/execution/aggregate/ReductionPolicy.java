@@ -16,6 +16,9 @@ final class ReductionPolicy {
     private static final int MEDIUM_GROUP_COUNT = 384 << 10;
 
     private static final double MIN_MEDIUM_HIT_RATE = 0.2;
+    /** A {@link PackedTable} of any size costs about this fraction of exchanging a row. */
+    private static final double MIN_PACKED_HIT_RATE = 0.1;
+
     private static final double MIN_GROWTH_HIT_RATE = 0.3;
     private static final double MIN_GROUPING_HIT_RATE = 0.1;
     private static final double MIN_HIT_RATE_RISE = 1.5;
@@ -25,6 +28,7 @@ final class ReductionPolicy {
     private static final int MIN_ASCENDING_ROW_COUNT = 64;
 
     private final boolean combinesStreams;
+    private boolean isTablePacked;
     private long totalRowCount;
     private long windowStartRowCount;
     private int windowStartGroupCount;
@@ -48,7 +52,8 @@ final class ReductionPolicy {
     }
 
     /** Starts to observe an empty table. */
-    void startTable() {
+    void startTable(boolean isPacked) {
+        isTablePacked = isPacked;
         windowStartRowCount = totalRowCount;
         windowStartGroupCount = 0;
     }
@@ -63,7 +68,9 @@ final class ReductionPolicy {
         // Their hit rate doubles with the table, whereas that of a few busy keys among rare ones hardly rises.
         boolean expectsRepeats = groupCount < hitRate * totalRowCount && hitRate >= MIN_HIT_RATE_RISE * previousHitRate;
         previousHitRate = hitRate;
-        double minHitRate = groupCount < MEDIUM_GROUP_COUNT ? MIN_MEDIUM_HIT_RATE : MIN_GROWTH_HIT_RATE;
+        double minHitRate = isTablePacked
+                ? MIN_PACKED_HIT_RATE
+                : groupCount < MEDIUM_GROUP_COUNT ? MIN_MEDIUM_HIT_RATE : MIN_GROWTH_HIT_RATE;
         if (groupCount < (combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT)
                 || ((hitRate >= minHitRate || expectsRepeats) && (combinesStreams || !isAscending(nextKeys)))) {
             return true;

@@ -18,7 +18,7 @@ import dev.zaffre.plan.AggregateCall;
  * SUM and SUM_OR_ZERO. The sum has the layout of the input. A sum of longs wraps around and counts its overflows in an
  * int, which makes 96 bits at the cost of a 64-bit addition.
  */
-final class SumAccumulator extends NullSkippingAccumulator implements AdditiveAccumulator {
+final class SumAccumulator extends NullSkippingAccumulator {
     private final AggregateCall call;
     private final ValueField sum;
     private final int carryOffset;
@@ -74,26 +74,6 @@ final class SumAccumulator extends NullSkippingAccumulator implements AdditiveAc
                 : new Vector(call.type(), sums.values(), null, null);
     }
 
-    @Override
-    public boolean addsLongs() {
-        return sum.layout() == Layout.LONG;
-    }
-
-    @Override
-    public boolean hasNulls(Batch batch) {
-        return findAddends(batch).nulls() != null;
-    }
-
-    @Override
-    public Vector findAddends(Batch batch) {
-        return batch.getColumn(call.argumentIndex());
-    }
-
-    @Override
-    public void addTotals(Buffer totals, int count, long[] groups) {
-        addLongs(totals, count, groups, sum.offset(), sum.presenceOffset());
-    }
-
     private void addLongs(Buffer values, int count, long[] groups, int offset, int presenceOffset) {
         for (int row = 0; row < count; row++) {
             addLong(groups[row], values.getLong(row), offset, presenceOffset);
@@ -113,7 +93,7 @@ final class SumAccumulator extends NullSkippingAccumulator implements AdditiveAc
     private void addCarry(long group, long carry) {
         long carries = NativeMemory.getInt(group + carryOffset) + carry;
         if (carries != (int) carries) {
-            throw createOverflowError();
+            throw createOverflowError(call.type());
         }
         NativeMemory.setInt(group + carryOffset, (int) carries);
     }
@@ -141,7 +121,7 @@ final class SumAccumulator extends NullSkippingAccumulator implements AdditiveAc
             overflowBits |= (previousHigh ^ nextHigh) & (high ^ nextHigh);
         }
         if (overflowBits < 0) {
-            throw createOverflowError();
+            throw createOverflowError(call.type());
         }
     }
 
@@ -166,7 +146,7 @@ final class SumAccumulator extends NullSkippingAccumulator implements AdditiveAc
     private void readUnwidened(long[] groups, int count, Buffer values) {
         for (int index = 0; index < count; index++) {
             if (NativeMemory.getInt(groups[index] + carryOffset) != 0) {
-                throw createOverflowError();
+                throw createOverflowError(call.type());
             }
             values.setLong(index, NativeMemory.getLong(groups[index] + sum.offset()));
         }
@@ -176,12 +156,12 @@ final class SumAccumulator extends NullSkippingAccumulator implements AdditiveAc
         for (int index = 0; index < count; index++) {
             if (!Int128.fitsPrecision(
                     sums.getLow(index), sums.getHigh(index), call.type().precision())) {
-                throw createOverflowError();
+                throw createOverflowError(call.type());
             }
         }
     }
 
-    private ZaffreException createOverflowError() {
-        return new ZaffreException(ErrorCode.ARITHMETIC_ERROR, "Overflow in sum: the result exceeds " + call.type());
+    static ZaffreException createOverflowError(Type type) {
+        return new ZaffreException(ErrorCode.ARITHMETIC_ERROR, "Overflow in sum: the result exceeds " + type);
     }
 }

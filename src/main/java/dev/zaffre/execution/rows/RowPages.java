@@ -2,7 +2,6 @@ package dev.zaffre.execution.rows;
 
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
-import java.util.Arrays;
 
 /**
  * A bump allocator for rows that are accessed in random order. Pages start small and grow to one huge page each, which
@@ -15,9 +14,7 @@ public final class RowPages {
     private static final long MIN_PAGE_SIZE = 8 << 10;
 
     private final MemoryContext memory;
-    private long[] startAddresses = new long[8];
-    private long[] usedSizes = new long[8];
-    private int pageCount;
+
     private long nextPageSize = MIN_PAGE_SIZE;
     private long nextAddress;
     private long endAddress = -1;
@@ -36,30 +33,10 @@ public final class RowPages {
         return address;
     }
 
-    public int getPageCount() {
-        return pageCount;
-    }
-
-    public long getStartAddress(int pageIndex) {
-        return startAddresses[pageIndex];
-    }
-
-    /** Returns the address after the last row of a page. */
-    public long getEndAddress(int pageIndex) {
-        return pageIndex == pageCount - 1 ? nextAddress : startAddresses[pageIndex] + usedSizes[pageIndex];
-    }
-
     private void addPage(long rowSize) {
         Buffer page = memory.allocate(Math.max(rowSize, nextPageSize - Buffer.PADDING));
         nextPageSize = Math.min(2 * nextPageSize, 1L << MAX_PAGE_SIZE_LOG2);
-        if (pageCount > 0) {
-            usedSizes[pageCount - 1] = nextAddress - startAddresses[pageCount - 1];
-        }
-        if (pageCount == startAddresses.length) {
-            startAddresses = Arrays.copyOf(startAddresses, 2 * pageCount);
-            usedSizes = Arrays.copyOf(usedSizes, 2 * pageCount);
-        }
-        startAddresses[pageCount++] = page.address();
+
         nextAddress = page.address();
         endAddress = page.address() + page.size();
     }

@@ -21,6 +21,22 @@ public final class RowPrefetcher {
         prefetchField(rows, count, rowSize - 1);
     }
 
+    /** Loads the first and the last byte of element {@code indexes[row]} of an array, for the first {@code count} of {@code rows}. */
+    public void prefetchElements(long firstAddress, long elementSize, long[] indexes, int[] rows, int count) {
+        prefetchBytes(firstAddress, elementSize, indexes, rows, count);
+        if (CACHE_LINE_SIZE % elementSize != 0) {
+            prefetchBytes(firstAddress + elementSize - 1, elementSize, indexes, rows, count);
+        }
+    }
+
+    private void prefetchBytes(long firstAddress, long stride, long[] indexes, int[] rows, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += NativeMemory.getByte(firstAddress + indexes[rows[index]] * stride);
+        }
+        checksum = sum;
+    }
+
     private void prefetchField(long[] rows, int count, long offset) {
         int sum = 0;
         for (int index = 0; index < count; index++) {

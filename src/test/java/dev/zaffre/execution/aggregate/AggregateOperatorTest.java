@@ -229,12 +229,12 @@ final class AggregateOperatorTest {
                 .isEmpty();
     }
 
-    private static Aggregation describeAggregation(List<Type> types, List<Integer> keys, List<AggregateCall> calls) {
+    static Aggregation describeAggregation(List<Type> types, List<Integer> keys, List<AggregateCall> calls) {
         PlanNode node = new PlanNode.Aggregate(new PlanNode.Values(types, List.of()), keys, calls, false);
         return new Aggregation(types, keys, calls, node.getOutputTypes());
     }
 
-    private static OperatorFactory createFactory(Aggregation aggregation, boolean partial) {
+    static OperatorFactory createFactory(Aggregation aggregation, boolean partial) {
         PlanNode input = new PlanNode.Values(aggregation.inputTypes(), List.of());
         return new AggregateFactory(new PlanNode.Aggregate(input, aggregation.keys(), aggregation.calls(), partial));
     }

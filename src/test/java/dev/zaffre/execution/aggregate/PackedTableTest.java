@@ -1,0 +1,145 @@
+package dev.zaffre.execution.aggregate;
+
+import static dev.zaffre.execution.aggregate.AggregateOperatorTest.createFactory;
+import static dev.zaffre.execution.aggregate.AggregateOperatorTest.describeAggregation;
+import static dev.zaffre.testing.OperatorHarness.createSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Dictionary;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.StreamingOperator;
+import dev.zaffre.execution.spill.SpillHarness;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.AggregateCall.Function;
+import dev.zaffre.testing.OperatorHarness;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Aggregates rows whose values are small enough to be packed, until their ranges, signs or NULLs change. */
+class PackedTableTest {
+    private static final Type WIDE = Type.decimal(38, 0);
+    private static final List<Type> TYPES = List.of(Type.BIGINT, Type.VARCHAR, Type.INTEGER, Type.BIGINT, WIDE);
+
+    @Property(tries = 60, seed = "1")
+    void matchesTheModel(@ForAll Random random) {
+        List<Integer> keys = random.ints(1 + random.nextInt(2), 0, 3).boxed().toList();
+        List<AggregateCall> calls = Stream.of(
+                        new AggregateCall(Function.COUNT_ROWS, 0, Type.BIGINT),
+                        new AggregateCall(Function.COUNT, 1, Type.BIGINT),
+                        new AggregateCall(Function.COUNT, 3, Type.BIGINT),
+                        new AggregateCall(Function.SUM, 3, WIDE),
+                        new AggregateCall(Function.SUM_OR_ZERO, 3, Type.BIGINT),
+                        new AggregateCall(Function.SUM, 4, WIDE))
+                .filter(_ -> random.nextBoolean())
+                .toList();
+        List<List<Object>> rows = new ArrayList<>();
+        for (int phase = random.nextInt(3); phase >= 0; phase--) {
+            appendRows(random, rows);
+        }
+        Aggregation aggregation = describeAggregation(TYPES, keys, calls);
+        try (OperatorHarness harness = new OperatorHarness(random.nextBoolean() ? 4096 : 1 + random.nextInt(300))) {
+            List<List<Object>> actual = harness.run(
+                    createSource(TYPES, rows),
+                    PackedTableTest::createStringEncoder,
+                    createFactory(aggregation, true),
+                    createFactory(aggregation.createMerge(), false));
+            assertThat(AggregateModel.findDifferences(actual, AggregateModel.aggregate(rows, keys, calls)))
+                    .isEmpty();
+        }
+    }
+
+    @Property(tries = 20, seed = "1")
+    void aFinalAggregationKeepsItsGroupsWhenItStopsPacking(@ForAll Random random) {
+        List<AggregateCall> calls =
+                List.of(new AggregateCall(Function.SUM, 3, Type.BIGINT), new AggregateCall(Function.SUM, 4, WIDE));
+        List<List<Object>> rows = new ArrayList<>();
+        appendRows(random, rows);
+        appendRows(random, rows);
+        List<Integer> keys = List.of(2, 0);
+        try (OperatorHarness harness = SpillHarness.createStarvedHarness(1024, SpillHarness.TEMPORARY_DIRECTORY)) {
+            List<List<Object>> actual = harness.run(
+                    createSource(TYPES, rows), createFactory(describeAggregation(TYPES, keys, calls), false));
+            assertThat(AggregateModel.findDifferences(actual, AggregateModel.aggregate(rows, keys, calls)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void carriesMakeASumOfOver64BitsExactOrAnError() {
+        List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
+        List<List<Object>> rows = Collections.nCopies(1 << 15, List.of(7L, 1L << 50));
+        try (OperatorHarness harness = new OperatorHarness(4096)) {
+            Aggregation wide =
+                    describeAggregation(types, List.of(0), List.of(new AggregateCall(Function.SUM, 1, WIDE)));
+            assertThat(new PackedFormatPlanner(wide, true).planFormat(harness.createBatch(types, rows.subList(0, 1))))
+                    .isNotNull();
+            assertThat(harness.run(createSource(types, rows), createFactory(wide, true)))
+                    .containsExactly(List.of(7L, BigDecimal.TWO.pow(65)));
+
+            Aggregation narrow =
+                    describeAggregation(types, List.of(0), List.of(new AggregateCall(Function.SUM, 1, Type.BIGINT)));
+            assertThatThrownBy(() -> harness.run(createSource(types, rows), createFactory(narrow, true)))
+                    .hasMessageContaining("Overflow in sum");
+        }
+    }
+
+    private static void appendRows(Random random, List<List<Object>> rows) {
+        int keyBitCount = random.nextBoolean() ? 2 : 24;
+        Supplier<Long> firstKeys = createGenerator(random, keyBitCount);
+        Supplier<Long> otherKeys = createGenerator(random, Math.min(keyBitCount, 10));
+        Supplier<Long> addends = createGenerator(random, 44);
+        Supplier<Long> wideAddends = createGenerator(random, 50);
+        int wideExponent = random.nextInt(10) == 0 ? 15 : 0;
+        for (int row = random.nextInt(25_000); row >= 0; row--) {
+            Long label = otherKeys.get();
+            Long wideAddend = wideAddends.get();
+            rows.add(Arrays.asList(
+                    firstKeys.get(),
+                    label == null ? null : "label" + label,
+                    otherKeys.get(),
+                    addends.get(),
+                    wideAddend == null
+                            ? null
+                            : BigDecimal.TEN.pow(wideExponent).multiply(BigDecimal.valueOf(wideAddend))));
+        }
+    }
+
+    private static Supplier<Long> createGenerator(Random random, int maxBitCount) {
+        long bound = 1L << random.nextInt(maxBitCount);
+        long origin = random.nextBoolean() ? 0 : -bound;
+        double nullFraction = List.of(0.0, 0.0, 0.0, 0.2, 1.0).get(random.nextInt(5));
+        return () -> random.nextDouble() < nullFraction ? null : random.nextLong(origin, bound);
+    }
+
+    private static Operator createStringEncoder(OperatorContext context) {
+        Dictionary dictionary = new Dictionary(context.getFragment().memory(), 2_000, 1 << 20);
+        Buffer codes = context.getMemory().allocate(8L * context.getBatchSize());
+        return new StreamingOperator() {
+            @Override
+            protected Batch transform(Batch batch) {
+                Vector strings = batch.getColumn(1);
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    codes.setLong(row, dictionary.intern(strings.getStringAddress(row), strings.getStringLength(row)));
+                }
+                List<Vector> columns = new ArrayList<>(batch.columns());
+                columns.set(1, new Vector(strings.type(), codes, strings.nulls(), dictionary));
+                return new Batch(batch.rowCount(), columns);
+            }
+        };
+    }
+}
