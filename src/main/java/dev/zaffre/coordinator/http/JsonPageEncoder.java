@@ -39,8 +39,9 @@ final class JsonPageEncoder implements PageEncoder {
         return (prefix + "{\"rows\":[").getBytes(UTF_8);
     }
 
-    @Override
-    public long getMaxEncodedSize(Batch batch) {
+    @Override public void skipEarlierRows() { hasRows = true; }
+
+@Override public long getMaxEncodedSize(Batch batch) {
         return (long) ROW_OVERHEAD * batch.rowCount() + ScalarWriter.getMaxTextSize(batch, MAX_ESCAPE_SIZE);
     }
 

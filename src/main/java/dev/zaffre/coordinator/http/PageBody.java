@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.http;
 
+import java.util.OptionalLong;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.memory.Buffer;
@@ -13,12 +14,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of a page, in pooled off-heap chunks. One thread at a time uses it. */
-final class PageBody {
+final class PageBody implements ChunkSource {
     private static final Batch NO_ROWS = new Batch(0, List.of());
 
     private final Query query;
     private final Page page;
     private final PageEncoder encoder;
+private final boolean hasTrailer;
     private Batch unencodedRows = NO_ROWS;
     private @Nullable PageCursor cursor;
     private long nextRow;
@@ -30,19 +32,28 @@ final class PageBody {
     private long chunkSize;
 
     PageBody(Query query, Page page, PageEncoder encoder) {
+this(query, page, encoder, page.offset(), page.getNextOffset());
+}
+
+/** Creates the part of the body from {@code startRow} up to {@code endRow}. The parts concatenate to the whole. */
+PageBody(Query query, Page wholePage, PageEncoder encoder, long startRow, long endRow) {
         this.query = query;
-        this.page = page;
-        this.nextRow = page.offset();
-        this.encoder = encoder;
+        this.page = new Page(startRow, endRow - startRow, wholePage.endOfResults(), wholePage.inMemory());
+this.nextRow = startRow; this.encoder = encoder;
+hasTrailer = endRow == wholePage.getNextOffset();
+isStarted = startRow > wholePage.offset();
+if (isStarted) { encoder.skipEarlierRows(); }
     }
 
-    /** Returns whether the chunk that {@link #encodeChunk} returned last ends the body. */
-    boolean isFinished() {
+    @Override public String getContentType() { return encoder.getContentType(); }
+
+
+
+@Override public boolean isFinished() {
         return nextRow == page.getNextOffset();
     }
 
-    /** Returns the next chunk, which the caller releases. It takes {@code capacity} bytes, unless one row needs more. */
-    ByteBuf encodeChunk(int capacity) {
+@Override public ByteBuf readChunk(int capacity) {
         MemoryContext memory = query.createOutputMemory();
         try {
             chunk = memory.allocate(capacity - (long) Buffer.PADDING);
@@ -54,8 +65,7 @@ final class PageBody {
             while (!isFinished() && chunkSize < capacity / 2) {
                 appendRows(memory);
             }
-            if (isFinished()) {
-                appendBytes(encoder.encodeTrailer(), memory);
+            if (isFinished() && hasTrailer) { appendBytes(encoder.encodeTrailer(), memory);
             }
             return Payloads.wrap(chunk.slice(0, chunkSize).asSegment(), memory::close);
         } catch (RuntimeException | Error e) {
@@ -64,8 +74,10 @@ final class PageBody {
         }
     }
 
-    /** Frees the decoded rows. A later chunk reads them again. */
-    void closeCursor() {
+    @Override public void close() { trimMemory(); }
+
+/** Frees the decoded rows. A later chunk reads them again. */
+@Override public void trimMemory() {
         if (cursor != null) {
             cursor.close();
             cursor = null;

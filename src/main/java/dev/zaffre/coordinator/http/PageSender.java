@@ -1,5 +1,8 @@
 package dev.zaffre.coordinator.http;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import dev.zaffre.coordinator.admission.FairExecutor;
 import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.query.Query;
@@ -22,23 +25,37 @@ final class PageSender implements AutoCloseable {
     private final FairExecutor diskPageExecutor;
 
     private final FairExecutor largePageExecutor;
+private final PagePrefetcher prefetcher;
 
     PageSender(int cpuCount, long bufferLimit) {
         windows = new FairQuota(bufferLimit / 2);
         smallPageExecutor = createExecutor("small-page-", Math.max(MIN_THREAD_COUNT, cpuCount));
         diskPageExecutor = createExecutor("disk-page-", 2 * Math.max(MIN_THREAD_COUNT, cpuCount / 2));
         largePageExecutor = createExecutor("large-page-", Math.max(MIN_THREAD_COUNT, cpuCount));
+prefetcher = new PagePrefetcher(largePageExecutor, cpuCount, windows);
     }
 
-    /** Call it on the channel's event loop. */
-    void sendPage(Query query, Page page, PageEncoder encoder, HttpResponse response, Channel channel) {
+    /** Call it on the channel's event loop. {@code format} is equal for calls whose {@code encoders} write the same bytes. */
+    void sendPage(Query query, Page page, String format, Function<Page, PageEncoder> encoders, HttpResponse response, Channel channel) {
         long valueCount = page.rowCount() * query.getColumns().size();
-        FairExecutor executor = page.inMemory() ? smallPageExecutor : diskPageExecutor;
         if (valueCount > MAX_SMALL_VALUE_COUNT) {
-            executor = largePageExecutor;
+Function<ChunkSource, CompletableFuture<?>> sender = body -> {
+                Executor executor = body instanceof PrefetchedPage ? channel.eventLoop() : largePageExecutor.bindOwner(query.getResourceOwner(), 1);
+                PageStream stream = new PageStream(query, page, body, response, channel, executor, windows);
+                stream.scheduleStep();
+                return stream.whenEnded();
+            };
+            PagePrefetcher.Request request = new PagePrefetcher.Request(query, page, format, encoders, sender);
+            // Arrow is encoded about as fast as a socket copies it, and a prefetched page has left the CPU's cache.
+            if (format.contains(ArrowPageEncoder.CONTENT_TYPE)) {
+                var _ = sender.apply(request.createBody());
+            } else {
+                prefetcher.sendPage(request);
+            }
+            return;
         }
-        PageStream stream = new PageStream(
-                query, page, encoder, response, channel, executor.bindOwner(query.getResourceOwner(), 1), windows);
+        Executor executor = (page.inMemory() ? smallPageExecutor : diskPageExecutor).bindOwner(query.getResourceOwner(), 1);
+        PageStream stream = new PageStream(query, page, new PageBody(query, page, encoders.apply(page)), response, channel, executor, windows);
         if (valueCount <= MAX_INLINE_VALUE_COUNT && page.inMemory()) {
             stream.runStep();
         } else {

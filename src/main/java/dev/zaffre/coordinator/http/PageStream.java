@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.http;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
@@ -28,19 +29,20 @@ import org.jspecify.annotations.Nullable;
 final class PageStream {
     private static final long STEP_NANOS = 2_000_000;
     private static final int MAX_UNSENT_CHUNK_COUNT = 4;
-    private static final int CHUNK_CAPACITY = 512 << 10;
+    static final int CHUNK_CAPACITY = 512 << 10;
     private static final int SMALL_CHUNK_CAPACITY = 128 << 10;
     /** The unsent chunks, and a cursor's block and decoded rows. */
     private static final long WINDOW_BYTES = (MAX_UNSENT_CHUNK_COUNT + 2L) * CHUNK_CAPACITY;
 
     private final Query query;
-    private final PageBody body;
+    private final ChunkSource body;
     private final HttpResponse response;
     private final Channel channel;
     private final Executor executor;
     private final Runnable failureListener = this::abortConnection;
     private final FairQuota windows;
-    private volatile @Nullable Reservation window;
+    private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+private volatile @Nullable Reservation window;
     private boolean isResponseStarted;
     /** Whether the socket has taken the last chunk. Confined to the channel's event loop. */
     private boolean isResponseSent;
@@ -55,24 +57,27 @@ final class PageStream {
     PageStream(
             Query query,
             Page page,
-            PageEncoder encoder,
+            ChunkSource body,
             HttpResponse response,
             Channel channel,
             Executor executor,
             FairQuota windows) {
         this.windows = windows;
         this.query = query;
-        this.body = new PageBody(query, page, encoder);
+        this.body = body;
         this.response = response;
         this.channel = channel;
         this.executor = executor;
         response.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, encoder.getContentType())
+                .set(HttpHeaderNames.CONTENT_TYPE, body.getContentType())
                 .set("Zaffre-Row-Count", page.rowCount())
                 .set("Zaffre-End-Of-Results", page.endOfResults());
     }
 
-    void scheduleStep() {
+    /** Returns a future that completes when the socket has taken the whole page, or the stream has failed. */
+CompletableFuture<?> whenEnded() { return end; }
+
+void scheduleStep() {
         executor.execute(this::runStep);
     }
 
@@ -98,7 +103,7 @@ final class PageStream {
             releaseResources();
             return false;
         }
-        ByteBuf chunk = body.encodeChunk(window == null ? SMALL_CHUNK_CAPACITY : CHUNK_CAPACITY);
+        ByteBuf chunk = body.readChunk(window == null ? SMALL_CHUNK_CAPACITY : CHUNK_CAPACITY);
         query.recordActivity();
         if (!isResponseStarted) {
             startResponse(chunk);
@@ -127,8 +132,7 @@ final class PageStream {
         if (reservation.tryResize(WINDOW_BYTES)) {
             window = reservation;
         } else {
-            reservation.close();
-            body.closeCursor();
+            reservation.close(); body.trimMemory();
         }
     }
 
@@ -155,8 +159,7 @@ final class PageStream {
 
     private void startResponse(ByteBuf firstChunk) {
         isResponseStarted = true;
-        if (body.isFinished()) {
-            HttpUtil.setContentLength(response, firstChunk.readableBytes());
+        if (body.isFinished()) { HttpUtil.setContentLength(response, firstChunk.readableBytes());
         } else {
             // HTTP/1.0 has no chunks: there, the server closes the connection after the body.
             HttpUtil.setTransferEncodingChunked(
@@ -166,8 +169,7 @@ final class PageStream {
         channel.write(response);
     }
 
-    private void sendLastChunk(ByteBuf chunk) {
-        body.closeCursor();
+    private void sendLastChunk(ByteBuf chunk) { body.trimMemory();
         ChannelPromise promise = channel.newPromise().addListener(_ -> {
             isResponseSent = true;
             releaseResources();
@@ -192,10 +194,11 @@ final class PageStream {
     }
 
     private void releaseResources() {
-        body.closeCursor();
+        body.close();
         if (window != null) {
             window.close();
         }
         query.removeFailureListener(failureListener);
+end.complete(true);
     }
 }
