@@ -31,13 +31,16 @@ public final class LookupSettings {
             _ -> Map.of());
     public static final Setting<Integer> MAX_CHECKING_WORKERS = Setting.ofInteger(
             "lookup.max_checking_workers",
-            "Workers of a query up to which each checks the store's data version itself, while it scans. For more, the"
-                    + " coordinator checks once before they start, which adds one round trip.",
+            "Workers of a query up to which each checks the data version of a recently changed table itself. For more,"
+                    + " the coordinator checks once before they start, which adds one round trip.",
             0,
             Integer.MAX_VALUE,
             _ -> 8);
     public static final Setting<Duration> TIMEOUT = Setting.ofDuration(
-            "lookup.timeout", "Time without an answer from the store, retries included, that fails a query.", "15s");
+            "lookup.timeout",
+            "Time without an answer from the store, retries included, after which a worker gives up. Replicas then try"
+                    + " at most twice before the query fails.",
+            "8s");
     public static final Setting<Duration> HEDGE_DELAY = Setting.ofDuration(
             "lookup.hedge_delay",
             "Time after which an unanswered request is sent again; the first answer counts.",

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The data versions that a coordinator read after a query began. A worker whose cached rows have these versions needs no
- * check of its own.
+ * The data versions that a coordinator reads after a query began, and before it accepts a row of the attempt. A worker
+ * whose cached rows have these versions needs no check of its own.
  *
  * @param versionsByTable one version for each shard
  */

@@ -20,8 +20,10 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.QueryMemory;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.SourceTable;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.transport.TestNodes;
@@ -54,6 +56,9 @@ public final class LookupBenchmark {
     /** The share of a worker with 4 GB. */
     private static final long CACHE_BYTES = Long.getLong("cacheMegabytes", 245) << 20;
 
+    /** If set, the join keeps only the rows whose first column, the segment, has this value. */
+    private static final String SEGMENT = System.getProperty("segment");
+
     private final MemoryPool queryPool = new MemoryPool("worker.memory_limit", 16L << 30);
     private final MemoryContext memory = queryPool.createContext();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -84,7 +89,23 @@ public final class LookupBenchmark {
                 .toList();
         PlanNode input = new PlanNode.Values(List.of(Type.BIGINT), List.of());
         List<Integer> outputs = IntStream.range(0, columns.size()).boxed().toList();
-        join = new PlanNode.LookupJoin(input, JoinType.LEFT, "customer_profile", 0, columns, null, List.of(0), outputs);
+        Expression residual = SEGMENT == null
+                ? null
+                : new Expression.Call(
+                        ScalarFunction.EQUAL,
+                        List.of(
+                                new Expression.ColumnReference(1, Type.VARCHAR),
+                                Expression.Literal.of(Type.VARCHAR, SEGMENT)),
+                        Type.BOOLEAN);
+        join = new PlanNode.LookupJoin(
+                input,
+                SEGMENT == null ? JoinType.LEFT : JoinType.INNER,
+                "customer_profile",
+                0,
+                columns,
+                residual,
+                List.of(0),
+                outputs);
     }
 
     public static void main(String[] arguments) {
@@ -205,7 +226,7 @@ public final class LookupBenchmark {
             tasks.forEach(CompletableFuture::join);
             factory.close();
         }
-        if (matchCount.sum() != taskRowCount * taskCount) {
+        if (SEGMENT == null && matchCount.sum() != taskRowCount * taskCount) {
             throw new IllegalStateException(matchCount + " rows matched, expected " + taskRowCount * taskCount);
         }
     }

@@ -22,8 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LookupCacheTest {
     private static final List<Long> KEYS = createKeys(0, 10);
@@ -81,14 +84,32 @@ class LookupCacheTest {
     @Test
     void coordinatorChecksEachShardOnceAndOnlyForManyWorkers() {
         FakeStore shardedStore = new FakeStore(4, 1000);
-        PlanNode join = LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, LookupFixture.NAME_COLUMN);
-        Fragment fragment = new Fragment(0, join, Fragment.Placement.ROOT, new Output.Gather(null), 1, null);
-        QueryPlan plan = new QueryPlan(List.of(), List.of(), List.of(fragment, fragment), false, 1, 1);
+        QueryPlan plan = createPlan();
         VersionChecker checker = new VersionChecker(shardedStore, ForkJoinPool.commonPool(), Configuration.DEFAULTS);
 
-        assertThat(checker.fetchVersions(plan, 3)).isCompletedWithValue(LookupVersions.NONE);
-        assertThat(checker.fetchVersions(plan, 1000)).isCompletedWithValue(createVersions("v1", "v1", "v1", "v1"));
+        assertThat(checker.startCheck(plan, 1000, /* mayAssume= */ true).join().versions())
+                .isEqualTo(createVersions("v1", "v1", "v1", "v1"));
         assertThat(shardedStore.versionCheckCount).hasValue(4);
+        assertThat(checker.startCheck(plan, 3, /* mayAssume= */ false).join().versions())
+                .isEqualTo(LookupVersions.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"v1, true", "v2, false"})
+    void coordinatorAssumesTheLastVersionUntilACheckContradictsIt(String nextVersion, boolean isUnchanged) {
+        VersionChecker checker = new VersionChecker(store, ForkJoinPool.commonPool(), Configuration.DEFAULTS);
+        Supplier<VersionChecker.Check> checks =
+                () -> checker.startCheck(createPlan(), 3, /* mayAssume= */ true).resultNow();
+        assertThat(checks.get().versions()).isEqualTo(LookupVersions.NONE);
+        store.version = nextVersion;
+        store.versionGate = new CompletableFuture<>();
+
+        VersionChecker.Check check = checks.get();
+        store.versionGate.complete(null);
+
+        assertThat(check.versions()).isEqualTo(createVersions("v1"));
+        assertThat(check.confirmation()).isCompletedWithValue(isUnchanged);
+        assertThat(checks.get().versions()).isEqualTo(isUnchanged ? createVersions("v1") : LookupVersions.NONE);
     }
 
     @Test
@@ -257,5 +278,11 @@ class LookupCacheTest {
 
     private static LookupVersions createVersions(String... versionsByShard) {
         return new LookupVersions(Map.of("profiles", List.of(versionsByShard)));
+    }
+
+    private static QueryPlan createPlan() {
+        PlanNode join = LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, LookupFixture.NAME_COLUMN);
+        Fragment fragment = new Fragment(0, join, Fragment.Placement.ROOT, new Output.Gather(null), 1, null);
+        return new QueryPlan(List.of(), List.of(), List.of(fragment, fragment), false, 1, 1);
     }
 }

@@ -6,13 +6,18 @@ import dev.zaffre.bench.data.DatasetGenerator;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
+import dev.zaffre.transport.TestNodes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VersionCheckTest {
     private static final String QUERY =
@@ -36,6 +41,36 @@ class VersionCheckTest {
 
             assertThat(cluster.sumMetric("zaffre_lookup_requests_total")).isEqualTo(requestCount);
             assertThat(cluster.sumMetric("zaffre_lookup_version_checks_total")).isEqualTo(2);
+        }
+    }
+
+    /** With the old score of 0, the second expression fails. */
+    @ParameterizedTest
+    @CsvSource({"p.score, 20", "6 / p.score, 30"})
+    void aQueryAfterAChangeGetsNeitherTheRowsNorTheErrorOfItsCachedVersion(
+            String expression, long expectedSum, @TempDir Path dataDirectory, @TempDir Path stateDirectory)
+            throws Exception {
+        String sql = "SELECT sum(%s)::bigint FROM fact f JOIN profile p USING (id)";
+        DuckDb.writeParquet(dataDirectory.resolve("fact.parquet"), "SELECT range AS id FROM range(10)");
+        DuckDb.writeParquet(dataDirectory.resolve("profile.parquet"), "SELECT range AS id, 0 AS score FROM range(10)");
+        try (TestCluster cluster =
+                        TestCluster.start(dataDirectory, stateDirectory, 2, List.of("profile:id"), Map.of());
+                ZaffreClient client = cluster.createClient()) {
+            for (int run = 0; run < 3; run++) {
+                assertThat(QueryRows.fetchCount(client, sql.formatted("p.score")))
+                        .isZero();
+            }
+            String simulatorId = cluster.listNodeIds().getFirst();
+            NodeOptions options = TestNodes.createOptions(
+                    simulatorId, cluster.getNode(simulatorId).getRpcAddress().port(), null, Map.of());
+            cluster.stopNode(simulatorId);
+            DuckDb.writeParquet(
+                    dataDirectory.resolve("profile.parquet"), "SELECT range AS id, 2 AS score FROM range(10)");
+
+            try (LookupSimulator _ = new LookupSimulator(options, dataDirectory, List.of("profile:id"), 0, 1)) {
+                assertThat(QueryRows.fetchCount(client, sql.formatted(expression)))
+                        .isEqualTo(expectedSum);
+            }
         }
     }
 }

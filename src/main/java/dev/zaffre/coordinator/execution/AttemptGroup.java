@@ -46,12 +46,14 @@ final class AttemptGroup implements AttemptRace.Cluster {
      *
      * @param resultSink opens the sink of the attempt that commits
      * @param acknowledgement is completed when all workers have acknowledged an attempt
+     * @param confirmation whether the lookup versions of the attempts are current
      * @param canReschedule see {@link AttemptRace.Cluster#canReschedule}
      * @param isResumable whether the attempts may be abandoned also after one has committed
      */
     record Owner(
             Function<OperatorContext, FrameSink> resultSink,
             CompletableFuture<Void> acknowledgement,
+            CompletableFuture<Boolean> confirmation,
             BooleanSupplier canReschedule,
             boolean isResumable) {}
 
@@ -224,7 +226,11 @@ final class AttemptGroup implements AttemptRace.Cluster {
 
     private FrameSink openSink(int attemptIndex, OperatorContext context, CompletableFuture<?> acknowledgement) {
         CommitSink sink = new CommitSink(
-                context.getMemory(), spec.retainsOutputs() ? COMMIT_BUFFER_SIZE : 0, acknowledgement, () -> {
+                context.getMemory(),
+                spec.retainsOutputs() ? COMMIT_BUFFER_SIZE : 0,
+                acknowledgement,
+                owner.confirmation(),
+                () -> {
                     if (!isCommitted.compareAndSet(false, true)) {
                         return Optional.empty();
                     }

@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.Frame;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the output of a root task until its attempt commits, so that an attempt that loses or fails has written nothing.
  * The attempt tries to commit at the end of its output, or when the buffer is full and every worker has acknowledged it.
+ * In both cases it first waits for the confirmation of the lookup versions that it has assumed.
  */
 final class CommitSink implements FrameSink {
     private static final int FRAME_SIZE = 64 << 10;
@@ -23,21 +26,27 @@ final class CommitSink implements FrameSink {
     private final MemoryContext memory;
     private final long bufferSize;
     private final CompletableFuture<?> acknowledgement;
+    private final CompletableFuture<Boolean> confirmation;
     private final Supplier<Optional<FrameSink>> committer;
     private final List<Frame> frames = new ArrayList<>();
     private long bufferedByteCount;
     private boolean hasLost;
     private @Nullable FrameSink target;
 
+    /** Present from {@link #finish} until the commit. */
+    private @Nullable SplitCoverage finalCoverage;
+
     /** {@code committer} opens the result's sink, unless another attempt has committed. */
     CommitSink(
             MemoryContext memory,
             long bufferSize,
             CompletableFuture<?> acknowledgement,
+            CompletableFuture<Boolean> confirmation,
             Supplier<Optional<FrameSink>> committer) {
         this.memory = memory;
         this.bufferSize = bufferSize;
         this.acknowledgement = acknowledgement;
+        this.confirmation = confirmation;
         this.committer = committer;
     }
 
@@ -58,17 +67,25 @@ final class CommitSink implements FrameSink {
 
     @Override
     public void finish(SplitCoverage coverage) {
-        tryCommit();
         if (target != null) {
             target.finish(coverage);
+        } else {
+            finalCoverage = coverage;
         }
     }
 
     @Override
     public @Nullable CompletableFuture<?> flush() {
-        if (target == null && bufferedByteCount > bufferSize) {
-            if (!acknowledgement.isDone()) {
+        if (target == null && (finalCoverage != null || bufferedByteCount > bufferSize)) {
+            if (finalCoverage == null && !acknowledgement.isDone()) {
                 return acknowledgement;
+            }
+            if (!confirmation.isDone()) {
+                return confirmation;
+            }
+            if (!confirmation.join()) {
+                throw new ZaffreException(
+                        ErrorCode.LOOKUP_FAILED, "The store did not confirm the assumed data versions");
             }
             tryCommit();
         }
@@ -97,5 +114,8 @@ final class CommitSink implements FrameSink {
             memory.free(frame.bytes());
         }
         frames.clear();
+        if (finalCoverage != null) {
+            target.finish(finalCoverage);
+        }
     }
 }

@@ -16,6 +16,7 @@ import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.lookup.LookupVersions;
+import dev.zaffre.lookup.VersionChecker;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
@@ -210,6 +211,7 @@ final class PlanExecution {
     private State runAttempts(LayoutRequest request, ResultTarget target, PlanMonitor attemptMonitor) {
         AttemptPlacement placement;
         AttemptOutcome outcome;
+        VersionChecker.Check versionCheck;
         try (Permit permit = admission.requestPermit()) {
             scope.await(permit.whenGranted());
             attemptStartNanos = System.nanoTime();
@@ -217,11 +219,18 @@ final class PlanExecution {
             placement = placeAttempt(request, services.views().getView(needsCurrentView || buildsImage), permit);
             retries.recordAttempt(placement.workers());
             images.recordAttempt(placement);
-            AttemptSpec spec = createSpec(request.plan(), placement, attemptMonitor.isTimed());
-            outcome = new AttemptGroup(services, placement, spec, createOwner(request, target, permit))
+            boolean mayAssumeVersions = scope.getRetryCount() == 0 && !buildsImage;
+            versionCheck = scope.await(services.lookupVersions()
+                    .startCheck(request.plan(), placement.workers().size(), mayAssumeVersions));
+            AttemptSpec spec = createSpec(request.plan(), versionCheck.versions(), placement, attemptMonitor.isTimed());
+            outcome = new AttemptGroup(services, placement, spec, createOwner(request, target, permit, versionCheck))
                     .run(retries, scope, attemptMonitor);
         } catch (ZaffreException failure) {
             return handleFailure(failure, null);
+        }
+        // Outdated lookup rows may also have caused the attempt's failure.
+        if (outcome instanceof AttemptOutcome.Failed && !scope.await(versionCheck.confirmation())) {
+            outcome = new AttemptOutcome.Rescheduled();
         }
         // A worker may be lost between the last row and the release.
         return switch (target.isComplete() ? new AttemptOutcome.Completed() : outcome) {
@@ -268,10 +277,9 @@ final class PlanExecution {
         return services.planner().placeAttempt(request, view, avoidedIds, isInteractive(), concurrentCount);
     }
 
-    private AttemptSpec createSpec(QueryPlan attemptPlan, AttemptPlacement placement, boolean isTimed) {
+    private AttemptSpec createSpec(
+            QueryPlan attemptPlan, LookupVersions lookupVersions, AttemptPlacement placement, boolean isTimed) {
         TaskLayout layout = placement.layout();
-        LookupVersions lookupVersions = scope.await(services.lookupVersions()
-                .fetchVersions(attemptPlan, placement.workers().size()));
         return new AttemptSpec(
                 layout.getSpec(),
                 chooseBounds(layout),
@@ -283,10 +291,12 @@ final class PlanExecution {
                 null);
     }
 
-    private AttemptGroup.Owner createOwner(LayoutRequest request, ResultTarget target, Permit permit) {
+    private AttemptGroup.Owner createOwner(
+            LayoutRequest request, ResultTarget target, Permit permit, VersionChecker.Check versionCheck) {
         return new AttemptGroup.Owner(
                 context -> new PermitReleasingSink(target.openSink(context), permit),
                 acknowledgement,
+                versionCheck.confirmation(),
                 () -> retries.allowsRescheduling(getTimeSince(attemptStartNanos))
                         && canAvoidUnresponsiveWorkers(request),
                 target.isRetrySafe());

@@ -1,12 +1,10 @@
 package dev.zaffre.coordinator.http;
 
-import java.util.OptionalLong;
 import io.netty.buffer.ByteBuf;
+
 /** The body of a page, as a sequence of chunks. One thread at a time uses it. */
 interface ChunkSource extends AutoCloseable {
     String getContentType();
-
-    
 
     /** Returns the next chunk, which the caller releases. One that has yet to be encoded aims at {@code capacity} bytes. */
     ByteBuf readChunk(int capacity);

@@ -39,9 +39,13 @@ final class JsonPageEncoder implements PageEncoder {
         return (prefix + "{\"rows\":[").getBytes(UTF_8);
     }
 
-    @Override public void skipEarlierRows() { hasRows = true; }
+    @Override
+    public void skipEarlierRows() {
+        hasRows = true;
+    }
 
-@Override public long getMaxEncodedSize(Batch batch) {
+    @Override
+    public long getMaxEncodedSize(Batch batch) {
         return (long) ROW_OVERHEAD * batch.rowCount() + ScalarWriter.getMaxTextSize(batch, MAX_ESCAPE_SIZE);
     }
 

@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.http;
 
-import java.util.OptionalLong;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.memory.Buffer;
@@ -20,7 +19,7 @@ final class PageBody implements ChunkSource {
     private final Query query;
     private final Page page;
     private final PageEncoder encoder;
-private final boolean hasTrailer;
+    private final boolean hasTrailer;
     private Batch unencodedRows = NO_ROWS;
     private @Nullable PageCursor cursor;
     private long nextRow;
@@ -32,28 +31,34 @@ private final boolean hasTrailer;
     private long chunkSize;
 
     PageBody(Query query, Page page, PageEncoder encoder) {
-this(query, page, encoder, page.offset(), page.getNextOffset());
-}
-
-/** Creates the part of the body from {@code startRow} up to {@code endRow}. The parts concatenate to the whole. */
-PageBody(Query query, Page wholePage, PageEncoder encoder, long startRow, long endRow) {
-        this.query = query;
-        this.page = new Page(startRow, endRow - startRow, wholePage.endOfResults(), wholePage.inMemory());
-this.nextRow = startRow; this.encoder = encoder;
-hasTrailer = endRow == wholePage.getNextOffset();
-isStarted = startRow > wholePage.offset();
-if (isStarted) { encoder.skipEarlierRows(); }
+        this(query, page, encoder, page.offset(), page.getNextOffset());
     }
 
-    @Override public String getContentType() { return encoder.getContentType(); }
+    /** Creates the part of the body from {@code startRow} up to {@code endRow}. The parts concatenate to the whole. */
+    PageBody(Query query, Page wholePage, PageEncoder encoder, long startRow, long endRow) {
+        this.query = query;
+        this.page = new Page(startRow, endRow - startRow, wholePage.endOfResults(), wholePage.inMemory());
+        this.nextRow = startRow;
+        this.encoder = encoder;
+        hasTrailer = endRow == wholePage.getNextOffset();
+        isStarted = startRow > wholePage.offset();
+        if (isStarted) {
+            encoder.skipEarlierRows();
+        }
+    }
 
+    @Override
+    public String getContentType() {
+        return encoder.getContentType();
+    }
 
-
-@Override public boolean isFinished() {
+    @Override
+    public boolean isFinished() {
         return nextRow == page.getNextOffset();
     }
 
-@Override public ByteBuf readChunk(int capacity) {
+    @Override
+    public ByteBuf readChunk(int capacity) {
         MemoryContext memory = query.createOutputMemory();
         try {
             chunk = memory.allocate(capacity - (long) Buffer.PADDING);
@@ -65,7 +70,8 @@ if (isStarted) { encoder.skipEarlierRows(); }
             while (!isFinished() && chunkSize < capacity / 2) {
                 appendRows(memory);
             }
-            if (isFinished() && hasTrailer) { appendBytes(encoder.encodeTrailer(), memory);
+            if (isFinished() && hasTrailer) {
+                appendBytes(encoder.encodeTrailer(), memory);
             }
             return Payloads.wrap(chunk.slice(0, chunkSize).asSegment(), memory::close);
         } catch (RuntimeException | Error e) {
@@ -74,10 +80,14 @@ if (isStarted) { encoder.skipEarlierRows(); }
         }
     }
 
-    @Override public void close() { trimMemory(); }
+    @Override
+    public void close() {
+        trimMemory();
+    }
 
-/** Frees the decoded rows. A later chunk reads them again. */
-@Override public void trimMemory() {
+    /** Frees the decoded rows. A later chunk reads them again. */
+    @Override
+    public void trimMemory() {
         if (cursor != null) {
             cursor.close();
             cursor = null;

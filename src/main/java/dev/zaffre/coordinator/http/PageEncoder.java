@@ -8,8 +8,8 @@ interface PageEncoder {
 
     byte[] encodeHeader();
 
-/** Takes the place of {@link #encodeHeader} when another encoder writes the header and at least one row. */
-default void skipEarlierRows() {}
+    /** Takes the place of {@link #encodeHeader} when another encoder writes the header and at least one row. */
+    default void skipEarlierRows() {}
 
     /** Returns an upper bound of the bytes that {@link #encodeBatch} writes or overwrites. */
     long getMaxEncodedSize(Batch batch);

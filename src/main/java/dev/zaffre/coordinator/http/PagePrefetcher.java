@@ -1,16 +1,16 @@
 package dev.zaffre.coordinator.http;
 
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import dev.zaffre.coordinator.admission.FairExecutor;
 import dev.zaffre.coordinator.admission.FairQuota;
-import java.util.concurrent.CompletableFuture;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the next page of a client that fetches large pages of one size, one at a time, while it reads the current one.
@@ -35,7 +35,8 @@ final class PagePrefetcher {
         /** False after a failed prefetch, whose cause would probably waste the next too. */
         final boolean allowsPrefetch;
 
-        @Nullable PrefetchedPage prefetched;
+        @Nullable
+        PrefetchedPage prefetched;
 
         Prediction(Page page, String format, CompletableFuture<?> previousSend, boolean allowsPrefetch) {
             this.page = page;
@@ -64,7 +65,12 @@ final class PagePrefetcher {
      * @param format equal for requests whose {@code encoders} write the same bytes
      * @param sender sends the page from a source, and returns a future for the end of that
      */
-    record Request(Query query, Page page, String format, Function<Page, PageEncoder> encoders, Function<ChunkSource, CompletableFuture<?>> sender) {
+    record Request(
+            Query query,
+            Page page,
+            String format,
+            Function<Page, PageEncoder> encoders,
+            Function<ChunkSource, CompletableFuture<?>> sender) {
         ChunkSource createBody() {
             return new PageBody(query, page, encoders.apply(page));
         }
@@ -108,11 +114,12 @@ final class PagePrefetcher {
         Query query = request.query();
         CompletableFuture<Boolean> send = new CompletableFuture<>();
         if (!request.page().endOfResults()) {
-            Page nextPage = new Page(request.page().getNextOffset(), request.page().rowCount(), false, false);
+            Page nextPage =
+                    new Page(request.page().getNextOffset(), request.page().rowCount(), false, false);
             Prediction next = new Prediction(nextPage, request.format(), send, allowsPrefetch);
             // The rest of the quota is for the pages that clients are waiting for.
-boolean hasMemory = quota.getReservedAmount() < quota.getCapacity() / 4;
-if (isSequential && allowsPrefetch && hasMemory && query.getRowCount() > nextPage.getNextOffset()) {
+            boolean hasMemory = quota.getReservedAmount() < quota.getCapacity() / 4;
+            if (isSequential && allowsPrefetch && hasMemory && query.getRowCount() > nextPage.getNextOffset()) {
                 next.prefetched = prefetchPage(query, nextPage, request.encoders());
             }
             addPrediction(query, next);

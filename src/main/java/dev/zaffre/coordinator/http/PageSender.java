@@ -1,14 +1,14 @@
 package dev.zaffre.coordinator.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import dev.zaffre.coordinator.admission.FairExecutor;
 import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** Starts each page on threads of its own size class, so that a small page never queues behind a large one. */
 final class PageSender implements AutoCloseable {
@@ -25,22 +25,30 @@ final class PageSender implements AutoCloseable {
     private final FairExecutor diskPageExecutor;
 
     private final FairExecutor largePageExecutor;
-private final PagePrefetcher prefetcher;
+    private final PagePrefetcher prefetcher;
 
     PageSender(int cpuCount, long bufferLimit) {
         windows = new FairQuota(bufferLimit / 2);
         smallPageExecutor = createExecutor("small-page-", Math.max(MIN_THREAD_COUNT, cpuCount));
         diskPageExecutor = createExecutor("disk-page-", 2 * Math.max(MIN_THREAD_COUNT, cpuCount / 2));
         largePageExecutor = createExecutor("large-page-", Math.max(MIN_THREAD_COUNT, cpuCount));
-prefetcher = new PagePrefetcher(largePageExecutor, cpuCount, windows);
+        prefetcher = new PagePrefetcher(largePageExecutor, cpuCount, windows);
     }
 
     /** Call it on the channel's event loop. {@code format} is equal for calls whose {@code encoders} write the same bytes. */
-    void sendPage(Query query, Page page, String format, Function<Page, PageEncoder> encoders, HttpResponse response, Channel channel) {
+    void sendPage(
+            Query query,
+            Page page,
+            String format,
+            Function<Page, PageEncoder> encoders,
+            HttpResponse response,
+            Channel channel) {
         long valueCount = page.rowCount() * query.getColumns().size();
         if (valueCount > MAX_SMALL_VALUE_COUNT) {
-Function<ChunkSource, CompletableFuture<?>> sender = body -> {
-                Executor executor = body instanceof PrefetchedPage ? channel.eventLoop() : largePageExecutor.bindOwner(query.getResourceOwner(), 1);
+            Function<ChunkSource, CompletableFuture<?>> sender = body -> {
+                Executor executor = body instanceof PrefetchedPage
+                        ? channel.eventLoop()
+                        : largePageExecutor.bindOwner(query.getResourceOwner(), 1);
                 PageStream stream = new PageStream(query, page, body, response, channel, executor, windows);
                 stream.scheduleStep();
                 return stream.whenEnded();
@@ -54,8 +62,10 @@ Function<ChunkSource, CompletableFuture<?>> sender = body -> {
             }
             return;
         }
-        Executor executor = (page.inMemory() ? smallPageExecutor : diskPageExecutor).bindOwner(query.getResourceOwner(), 1);
-        PageStream stream = new PageStream(query, page, new PageBody(query, page, encoders.apply(page)), response, channel, executor, windows);
+        Executor executor =
+                (page.inMemory() ? smallPageExecutor : diskPageExecutor).bindOwner(query.getResourceOwner(), 1);
+        PageStream stream = new PageStream(
+                query, page, new PageBody(query, page, encoders.apply(page)), response, channel, executor, windows);
         if (valueCount <= MAX_INLINE_VALUE_COUNT && page.inMemory()) {
             stream.runStep();
         } else {

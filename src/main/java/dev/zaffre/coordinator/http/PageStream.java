@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.http;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
@@ -17,6 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ final class PageStream {
     private final Runnable failureListener = this::abortConnection;
     private final FairQuota windows;
     private final CompletableFuture<Boolean> end = new CompletableFuture<>();
-private volatile @Nullable Reservation window;
+    private volatile @Nullable Reservation window;
     private boolean isResponseStarted;
     /** Whether the socket has taken the last chunk. Confined to the channel's event loop. */
     private boolean isResponseSent;
@@ -75,9 +75,11 @@ private volatile @Nullable Reservation window;
     }
 
     /** Returns a future that completes when the socket has taken the whole page, or the stream has failed. */
-CompletableFuture<?> whenEnded() { return end; }
+    CompletableFuture<?> whenEnded() {
+        return end;
+    }
 
-void scheduleStep() {
+    void scheduleStep() {
         executor.execute(this::runStep);
     }
 
@@ -132,7 +134,8 @@ void scheduleStep() {
         if (reservation.tryResize(WINDOW_BYTES)) {
             window = reservation;
         } else {
-            reservation.close(); body.trimMemory();
+            reservation.close();
+            body.trimMemory();
         }
     }
 
@@ -159,7 +162,8 @@ void scheduleStep() {
 
     private void startResponse(ByteBuf firstChunk) {
         isResponseStarted = true;
-        if (body.isFinished()) { HttpUtil.setContentLength(response, firstChunk.readableBytes());
+        if (body.isFinished()) {
+            HttpUtil.setContentLength(response, firstChunk.readableBytes());
         } else {
             // HTTP/1.0 has no chunks: there, the server closes the connection after the body.
             HttpUtil.setTransferEncodingChunked(
@@ -169,7 +173,8 @@ void scheduleStep() {
         channel.write(response);
     }
 
-    private void sendLastChunk(ByteBuf chunk) { body.trimMemory();
+    private void sendLastChunk(ByteBuf chunk) {
+        body.trimMemory();
         ChannelPromise promise = channel.newPromise().addListener(_ -> {
             isResponseSent = true;
             releaseResources();
@@ -199,6 +204,6 @@ void scheduleStep() {
             window.close();
         }
         query.removeFailureListener(failureListener);
-end.complete(true);
+        end.complete(true);
     }
 }

@@ -1,20 +1,19 @@
 package dev.zaffre.coordinator.http;
 
-import java.util.concurrent.CancellationException;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.OptionalLong;
-import java.util.List;
 import dev.zaffre.common.Futures;
-import java.util.Deque;
-import java.util.concurrent.Executor;
-import java.util.ArrayDeque;
-import io.netty.buffer.ByteBuf;
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
-import dev.zaffre.coordinator.admission.FairQuota.Reservation;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** A page that several threads encode whole, before it is requested. It can be read once {@link #whenEncoded} succeeds. */
 final class PrefetchedPage implements ChunkSource {
@@ -31,7 +30,13 @@ final class PrefetchedPage implements ChunkSource {
     private long reservedBytes;
 
     /** Starts to encode {@code partCount} ranges of the page, each with one of {@code encoders}. */
-    PrefetchedPage(Query query, Page page, Supplier<PageEncoder> encoders, int partCount, Executor executor, Reservation reservation) {
+    PrefetchedPage(
+            Query query,
+            Page page,
+            Supplier<PageEncoder> encoders,
+            int partCount,
+            Executor executor,
+            Reservation reservation) {
         this.reservation = reservation;
         contentType = encoders.get().getContentType();
         List<CompletableFuture<Boolean>> parts = new ArrayList<>();
@@ -54,8 +59,6 @@ final class PrefetchedPage implements ChunkSource {
     public String getContentType() {
         return contentType;
     }
-
-    
 
     @Override
     public ByteBuf readChunk(int capacity) {
@@ -89,7 +92,9 @@ final class PrefetchedPage implements ChunkSource {
                             reserveBytes(Math.max(0, target.getLast().readableBytes() - PageStream.CHUNK_CAPACITY));
                         },
                         executor)
-                .thenCompose(_ -> body.isFinished() ? CompletableFuture.completedFuture(true) : encodePart(body, target, executor));
+                .thenCompose(_ -> body.isFinished()
+                        ? CompletableFuture.completedFuture(true)
+                        : encodePart(body, target, executor));
     }
 
     private synchronized void reserveBytes(long addedBytes) {

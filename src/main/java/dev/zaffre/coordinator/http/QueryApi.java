@@ -167,7 +167,8 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
                             Json.TEXT.valueToTree(describeSubmission(query)).toString();
                     String prefix = body.substring(0, body.length() - 1) + ",\"page\":";
                     DefaultHttpResponse response = new DefaultHttpResponse(version, HttpResponseStatus.CREATED);
-                    sender.sendPage(query, page, prefix, sent -> new JsonPageEncoder(sent, prefix, "}"), response, channel);
+                    sender.sendPage(
+                            query, page, prefix, sent -> new JsonPageEncoder(sent, prefix, "}"), response, channel);
                 },
                 _ -> sendSubmission(query, submission, channel));
     }
@@ -195,7 +196,8 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
         awaitResult(
                 query.awaitPage(fetch.offset(), fetch.limit(), fetch.acknowledge(), fetch.waitDuration()),
                 channel,
-                page -> sender.sendPage(query, page, accept, sent -> createEncoder(query, sent, accept), response, channel),
+                page -> sender.sendPage(
+                        query, page, accept, sent -> createEncoder(query, sent, accept), response, channel),
                 failure -> channel.writeAndFlush(
                         failure instanceof TimeoutException
                                 ? HttpResponses.createJson(

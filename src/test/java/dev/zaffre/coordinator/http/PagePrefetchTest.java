@@ -1,21 +1,13 @@
 package dev.zaffre.coordinator.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Arrays;
-import org.apache.arrow.memory.RootAllocator;
-import java.io.ByteArrayInputStream;
-import org.junit.jupiter.api.io.TempDir;
-import org.apache.arrow.vector.ipc.ArrowStreamReader;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import java.util.ArrayList;
-import static dev.zaffre.testing.Polling.waitUntil;
-import dev.zaffre.coordinator.http.ApiHarness.Reply;
+
+import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PagePrefetchTest {
     private static final int PAGE_ROW_COUNT = 70_001;
@@ -28,11 +20,15 @@ class PagePrefetchTest {
     void aPrefetchedPageHasTheContentOfAStreamedOne(String mediaType) {
         try (ApiHarness api = new ApiHarness(directory, "node.cpu_count=4")) {
             String queryId = spoolPages(api, 3);
-api.fetchAs(mediaType, queryId, 0, PAGE_ROW_COUNT);
+            api.fetchAs(mediaType, queryId, 0, PAGE_ROW_COUNT);
             api.fetchAs(mediaType, queryId, PAGE_ROW_COUNT, PAGE_ROW_COUNT);
 
-            byte[] prefetched = api.fetchAs(mediaType, queryId, 2L * PAGE_ROW_COUNT, PAGE_ROW_COUNT).response().body();
-            byte[] streamed = api.fetchAs(mediaType, queryId, 2L * PAGE_ROW_COUNT, PAGE_ROW_COUNT).response().body();
+            byte[] prefetched = api.fetchAs(mediaType, queryId, 2L * PAGE_ROW_COUNT, PAGE_ROW_COUNT)
+                    .response()
+                    .body();
+            byte[] streamed = api.fetchAs(mediaType, queryId, 2L * PAGE_ROW_COUNT, PAGE_ROW_COUNT)
+                    .response()
+                    .body();
 
             assertThat(streamed).hasSizeGreaterThan(PAGE_ROW_COUNT);
             assertThat(Arrays.mismatch(prefetched, streamed)).isEqualTo(-1);
@@ -62,15 +58,17 @@ api.fetchAs(mediaType, queryId, 0, PAGE_ROW_COUNT);
 
             api.deleteQuery(queryId);
 
-            assertThat(api.fetchPage(queryId, 2L * PAGE_ROW_COUNT, PAGE_ROW_COUNT).getStatus()).isGreaterThanOrEqualTo(400);
+            assertThat(api.fetchPage(queryId, 2L * PAGE_ROW_COUNT, PAGE_ROW_COUNT)
+                            .getStatus())
+                    .isGreaterThanOrEqualTo(400);
             api.waitUntilEmpty();
         }
     }
 
     private static String spoolPages(ApiHarness api, int pageCount) {
-        String queryId = api.submitQuery(FakeQuery.createProducing((long) pageCount * PAGE_ROW_COUNT + 1), ",\"retain\":true");
+        String queryId =
+                api.submitQuery(FakeQuery.createProducing((long) pageCount * PAGE_ROW_COUNT + 1), ",\"retain\":true");
         api.waitUntilSpooled(queryId);
         return queryId;
     }
-
 }
