@@ -37,7 +37,7 @@ public final class TableAdministration {
     /**
      * Where the files of a new version are.
      *
-     * @param onWorkers whether each worker has a part of the table in {@code directory}; otherwise the writer has it all
+     * @param onWorkers whether each worker has a part of the table in {@code directory}; otherwise the coordinator has it
      * @param replicaCount 0 for the default
      * @param clusteringKey absent for that of the table's current version
      */
