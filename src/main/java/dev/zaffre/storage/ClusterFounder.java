@@ -54,6 +54,9 @@ final class ClusterFounder {
     private final BlobStore blobs;
     private final Holdings holdings;
     private final long startNanos = System.nanoTime();
+    /** Workers may warm up for longer than the grace period, so that of the founding starts with the first of them. */
+    private volatile long graceStartNanos = startNanos;
+
     private volatile String blocker =
             "it has not joined a cluster. The first coordinator founds a new one once the other coordinators and a worker have connected";
 
@@ -136,14 +139,17 @@ final class ClusterFounder {
 
     /** A coordinator that times out may be running a cluster behind a partition. */
     private boolean hasWaitedForNodes(List<CompletableFuture<NodeDescription>> peerCalls, int workerCount) {
+        if (workerCount == 0) {
+            graceStartNanos = System.nanoTime();
+            return false;
+        }
         List<Throwable> failures = peerCalls.stream()
                 .filter(CompletableFuture::isCompletedExceptionally)
                 .map(CompletableFuture::exceptionNow)
                 .toList();
         boolean isComplete = failures.isEmpty() && workerCount >= minimumWorkerCount;
-        return workerCount > 0
-                && hasElapsed(options.configuration().get(StorageSettings.RECOVERY_TIMEOUT))
-                && (isComplete || hasElapsed(GRACE_PERIOD))
+        return hasElapsed(options.configuration().get(StorageSettings.RECOVERY_TIMEOUT))
+                && (isComplete || System.nanoTime() - graceStartNanos >= GRACE_PERIOD.toNanos())
                 && failures.stream().noneMatch(failure -> failure instanceof TransportException e && e.isTimeout());
     }
 

@@ -122,7 +122,7 @@ final class SectionLoader {
             }
             file.close();
             LOGGER.warn("Downloading the {}, because its patch gave other content", id);
-        } catch (ZaffreException e) {
+        } catch (RuntimeException e) {
             LOGGER.info("Downloading the {}, because its patch failed: {}", id, e.getMessage());
         } finally {
             cache.releaseSection(patch);
