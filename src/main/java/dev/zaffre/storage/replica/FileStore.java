@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,9 +86,10 @@ public final class FileStore {
         return Set.copyOf(damagedFileNames.keySet());
     }
 
-    /** Verifies every copy, until the thread is interrupted. */
-    void verifyAll() {
+    /** Verifies every copy at up to the current {@code bytesPerSecond}, until the thread is interrupted. */
+    void verifyAll(LongSupplier bytesPerSecond) {
         for (LocalFile file : heldFiles.values()) {
+            LockSupport.parkNanos((long) (1e9 * (double) file.getFile().size() / (double) bytesPerSecond.getAsLong()));
             try {
                 file.verify();
             } catch (IOException e) {

@@ -93,7 +93,8 @@ public final class Reconciler {
         verified.completeOnTimeout(false, verificationTimeout.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(this::requestRound);
         executor.execute(() -> {
-            files.verifyAll();
+            // Once the worker serves, its queries need the disk.
+            files.verifyAll(() -> verified.isDone() ? repairRate : UNLIMITED_RATE);
             verified.complete(true);
         });
         executor.execute(() -> runRounds(roundInterval));

@@ -24,10 +24,16 @@ import java.util.SequencedMap;
 final class PageCache {
     private static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int RWF_NOWAIT = 8;
+
+    /** Without it, the kernel reads ahead into the columns that the scan does not need. */
+    private static final int POSIX_FADV_RANDOM = 1;
+
     private static final int MAX_OPEN_FILE_COUNT = 8;
     private static final MethodHandle OPEN =
             CLibrary.linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle CLOSE = CLibrary.linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
+    private static final MethodHandle FADVISE =
+            CLibrary.linkFunction("posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle PREADV2 = CLibrary.linkFunction(
             "preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
 
@@ -83,7 +89,9 @@ final class PageCache {
 
     private static int openFile(MemorySegment path) {
         try {
-            return (int) OPEN.invokeExact(path, O_RDONLY_CLOEXEC);
+            int descriptor = (int) OPEN.invokeExact(path, O_RDONLY_CLOEXEC);
+            FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM);
+            return descriptor;
         } catch (Throwable e) {
             throw new IllegalStateException("open failed", e);
         }
