@@ -195,20 +195,31 @@ public final class ControlMessages {
 
     public record AttemptIds(List<String> attemptIds) {}
 
-    /** The work that some workers have done for an attempt, and the splits that they have to read in all. */
-    public record Usage(long cpuNanos, long completedSplitCount, long splitCount, PlanStatistics statistics) {
-        public static final Usage NONE = new Usage(0, 0, 0, PlanStatistics.EMPTY);
+    /**
+     * The work that some workers have done for an attempt, and the splits that they have to read in all.
+     *
+     * @param missingWorkerCount the workers that did not report theirs
+     */
+    public record Usage(
+            long cpuNanos,
+            long completedSplitCount,
+            long splitCount,
+            PlanStatistics statistics,
+            int missingWorkerCount) {
+        public static final Usage NONE = new Usage(0, 0, 0, PlanStatistics.EMPTY, 0);
+        public static final Usage MISSING = new Usage(0, 0, 0, PlanStatistics.EMPTY, 1);
 
         public Usage add(Usage other) {
             return new Usage(
                     cpuNanos + other.cpuNanos,
                     completedSplitCount + other.completedSplitCount,
                     splitCount + other.splitCount,
-                    statistics.merge(other.statistics));
+                    statistics.merge(other.statistics),
+                    missingWorkerCount + other.missingWorkerCount);
         }
 
         public Usage addStatistics(PlanStatistics other) {
-            return add(new Usage(0, 0, 0, other));
+            return add(new Usage(0, 0, 0, other, 0));
         }
     }
 

@@ -95,7 +95,8 @@ public final class LocalAttempt {
                         ? assemblers.stream()
                                 .map(PipelineAssembler::getStatistics)
                                 .reduce(PlanStatistics.EMPTY, PlanStatistics::merge)
-                        : PlanStatistics.EMPTY);
+                        : PlanStatistics.EMPTY,
+                0);
     }
 
     long countActiveTasks() {

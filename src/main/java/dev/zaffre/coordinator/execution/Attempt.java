@@ -149,7 +149,7 @@ final class Attempt {
         return getWorker(workerIndex)
                 .getConnection()
                 .call(ControlMessages.RELEASE, new AttemptId(getId()), ControlMessages.CALL_TIMEOUT)
-                .exceptionally(_ -> Usage.NONE);
+                .exceptionally(_ -> Usage.MISSING);
     }
 
     private WorkerSession getWorker(int workerIndex) {

@@ -9,6 +9,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.query.PreparedQuery;
+import dev.zaffre.coordinator.query.PreparedQuery.Statistics;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.plan.PlanOutline;
 import dev.zaffre.plan.QueryPlan;
@@ -140,6 +141,9 @@ final class DistributedQuery implements PreparedQuery {
                         planningMillis,
                         toMillis(monitor.getImageWaitNanos()),
                         progress.completedSplitCount(),
-                        scope.getRetryCount());
+                        scope.getRetryCount())
+                + (scope.getMissingReportCount() == 0
+                        ? ""
+                        : " missing_worker_reports=" + scope.getMissingReportCount());
     }
 }

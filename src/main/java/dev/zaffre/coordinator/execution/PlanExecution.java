@@ -266,7 +266,7 @@ final class PlanExecution {
 
     private AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view, Permit permit) {
         Set<String> avoidedIds = new HashSet<>(retries.getFaultyWorkerIds());
-        // A penalty must not leave work on a faulty or unresponsive worker, so only a first attempt observes it.
+        // A penalty must not leave work on a faulty worker, so only a first attempt observes it.
         if (isInteractive() && scope.getRetryCount() == 0) {
             avoidedIds.addAll(services.hedging()
                     .penalties()
@@ -321,7 +321,7 @@ final class PlanExecution {
                             request, view, retries.getFaultyWorkerIds(), isInteractive(), /* concurrentCount= */ 1)
                     .workers()
                     .stream()
-                    .allMatch(WorkerSession::isHealthy);
+                    .noneMatch(WorkerSession::isLost);
         } catch (ZaffreException e) {
             return e instanceof RequiredWorkerLostException;
         }

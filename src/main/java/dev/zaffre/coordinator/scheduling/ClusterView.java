@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -74,27 +73,27 @@ public final class ClusterView {
         return indexesById.getOrDefault(workerId, WorkerStates.NO_WORKER);
     }
 
-    /** Returns the present state of the members. If all are unhealthy or avoided, all that are connected count as healthy. */
+    /** Returns the present state of the members. If none is healthy, the avoided ones count as healthy, or else the unresponsive ones. */
     WorkerStates captureStates(boolean requiresWorker, Set<String> avoidedWorkerIds) {
-        Predicate<WorkerSession> isPreferred =
-                member -> member.isHealthy() && !avoidedWorkerIds.contains(member.getId());
+
         byte[] shares = new byte[members.size()];
         byte[] taskLimits = new byte[members.size()];
-        boolean hasHealthyMember = members.stream().anyMatch(isPreferred);
+        byte maxShare = WorkerStates.UNRESPONSIVE;
+        for (int index = 0; index < shares.length; index++) {
+            shares[index] = classifyMember(members.get(index), avoidedWorkerIds);
+            maxShare = (byte) Math.max(maxShare, shares[index]);
+        }
         long nowNanos = System.nanoTime();
         for (int index = 0; index < shares.length; index++) {
             WorkerSession member = members.get(index);
-            if (!member.getConnection().isOpen()) {
-                shares[index] = WorkerStates.LOST;
-            } else if (!hasHealthyMember || isPreferred.test(member)) {
+            if (shares[index] == maxShare) {
                 shares[index] =
                         (byte) Math.max(1, WorkerStates.FULL_SHARE * member.getShare(medianJoinNanos, nowNanos));
             }
             int parallelism = Math.min(member.getParallelism(), Byte.MAX_VALUE);
             taskLimits[index] = (byte) Math.clamp(member.getMemoryLimit() / MEMORY_PER_TASK, 1, parallelism);
         }
-        if (requiresWorker
-                && IntStream.range(0, shares.length).allMatch(index -> shares[index] <= WorkerStates.AVOIDED)) {
+        if (requiresWorker && IntStream.range(0, shares.length).allMatch(index -> shares[index] == WorkerStates.LOST)) {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "No worker has joined the coordinator");
         }
         return new WorkerStates(shares, taskLimits, slowWorkers.get());
@@ -126,6 +125,15 @@ public final class ClusterView {
                 .map(this::findIndex)
                 .filter(index -> index != WorkerStates.NO_WORKER)
                 .toList();
+    }
+
+    private static byte classifyMember(WorkerSession member, Set<String> avoidedWorkerIds) {
+        if (member.isLost()) {
+            return member.getConnection().isOpen() ? WorkerStates.UNRESPONSIVE : WorkerStates.LOST;
+        }
+        return member.isHealthy() && !avoidedWorkerIds.contains(member.getId())
+                ? WorkerStates.FULL_SHARE
+                : WorkerStates.AVOIDED;
     }
 
     private byte[] findSlowWorkers() {

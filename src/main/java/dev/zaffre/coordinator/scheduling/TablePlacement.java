@@ -103,7 +103,7 @@ final class TablePlacement {
                 if (holders.stream().allMatch(workers::isLost)) {
                     return null;
                 }
-                if (!workers.isLost(index) && holders.stream().noneMatch(workers::isHealthy)) {
+                if (workers.shares()[index] >= workers.computeMinShare(holders)) {
                     scanners.set(index);
                 }
             }

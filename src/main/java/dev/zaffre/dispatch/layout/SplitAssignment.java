@@ -33,11 +33,12 @@ public record SplitAssignment(WorkerStates workers, int primaryIndex, Set<Intege
     /** Returns those of {@code holders} that can read for a replaced worker. */
     public List<Integer> listReplicas(List<Integer> holders) {
         List<Integer> replicas = holders.stream()
-                .filter(holder -> !workers.isLost(holder) && !replacedWorkers.contains(holder))
+                .filter(holder -> !replacedWorkers.contains(holder))
                 .toList();
-        List<Integer> healthyReplicas =
-                replicas.stream().filter(workers::isHealthy).toList();
-        return healthyReplicas.isEmpty() ? replicas : healthyReplicas;
+        int minShare = workers.computeMinShare(replicas);
+        return replicas.stream()
+                .filter(replica -> workers.shares()[replica] >= minShare)
+                .toList();
     }
 
     /** Returns an assignment that has the same readers among {@code holders}, and is equal whatever the others' states are. */

@@ -9,15 +9,18 @@ import java.util.Set;
 /**
  * What a coordinator knew about each worker of a view when an attempt began.
  *
- * @param shares the percentage of its work that a worker takes where another could do it, or {@link #AVOIDED} or {@link
- *     #LOST}; at least one is positive
+ * @param shares the percentage of its work that a worker takes where another could do it, or {@link #AVOIDED},
+ *     {@link #UNRESPONSIVE} or {@link #LOST}; at least one is positive
  * @param taskLimits how many tasks of one fragment are useful on a worker
  * @param slowWorkers the bytes of a BitSet of the workers that should not do work that any other could do
  */
 @SuppressWarnings("ArrayRecordComponent") // Each worker parses these for each query; instances are never compared.
 public record WorkerStates(byte[] shares, byte[] taskLimits, byte[] slowWorkers) {
     /** The share of a worker that gets no work. */
-    public static final byte LOST = -1;
+    public static final byte LOST = -2;
+
+    /** The share of a worker that gets only the splits that no responsive one holds. */
+    public static final byte UNRESPONSIVE = -1;
 
     /** The share of a worker that gets only the splits that no healthy one holds. */
     public static final byte AVOIDED = 0;
@@ -52,13 +55,22 @@ public record WorkerStates(byte[] shares, byte[] taskLimits, byte[] slowWorkers)
     public int chooseHolder(List<Integer> holders, Split split) {
         int preferred = findHolder(holders, AVOIDED + 1, split.indexInFile());
         if (preferred == NO_WORKER) {
-            return findHolder(holders, AVOIDED, split.indexInFile());
+            return findHolder(holders, computeMinShare(holders), split.indexInFile());
         }
         if (Math.floorMod(Hashing.mix(split.fileId() + split.indexInFile() + 1), FULL_SHARE) < shares[preferred]) {
             return preferred;
         }
         int alternative = findHolder(holders, AVOIDED + 1, split.indexInFile() + 1);
         return shares[alternative] > shares[preferred] ? alternative : preferred;
+    }
+
+    /** Returns the share that one of {@code holders} needs to scan their file: all healthy ones do, or else the next best. */
+    public int computeMinShare(List<Integer> holders) {
+        int maxShare = UNRESPONSIVE;
+        for (int holder : holders) {
+            maxShare = Math.max(maxShare, shares[holder]);
+        }
+        return Math.min(maxShare, AVOIDED + 1);
     }
 
     /** Returns the first worker with a share above {@code minShare}, from {@code offset} in {@code range} on, then after it. */

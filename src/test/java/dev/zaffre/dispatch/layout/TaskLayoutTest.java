@@ -13,6 +13,7 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.Split;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -109,6 +110,20 @@ class TaskLayoutTest {
                                     .anyMatch(group -> isTaskOf(group, 1))))
                     .hasSize(8)
                     .noneMatch(workers::isSlow);
+        }
+    }
+
+    @Test
+    void aSplitGoesToAnUnresponsiveWorkerOnlyIfNoOtherHoldsIt() {
+        byte[] shares = {WorkerStates.LOST, WorkerStates.UNRESPONSIVE, WorkerStates.AVOIDED, 1};
+        WorkerStates workers = new WorkerStates(shares, shares, new byte[0]);
+        for (int splitId = 0; splitId < 12; splitId++) {
+            Split split = new Split(splitId, 0, splitId, 1);
+            assertThat(workers.chooseHolder(List.of(0), split)).isEqualTo(WorkerStates.NO_WORKER);
+            assertThat(workers.chooseHolder(List.of(0, 1), split)).isEqualTo(1);
+            assertThat(workers.chooseHolder(List.of(0, 1, 2), split)).isEqualTo(2);
+            assertThat(new SplitAssignment(workers, 3, Set.of(3)).chooseReader(List.of(0, 1, 2, 3), split))
+                    .isEqualTo(2);
         }
     }
 
