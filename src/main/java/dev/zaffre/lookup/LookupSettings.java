@@ -39,8 +39,8 @@ public final class LookupSettings {
     public static final Setting<Duration> TIMEOUT = Setting.ofDuration(
             "lookup.timeout",
             "Time without an answer from the store, retries included, after which a worker gives up. Replicas then try"
-                    + " at most twice before the query fails.",
-            "8s");
+                    + " once before the query fails.",
+            "11s");
     public static final Setting<Duration> HEDGE_DELAY = Setting.ofDuration(
             "lookup.hedge_delay",
             "Time after which an unanswered request is sent again; the first answer counts.",

@@ -229,7 +229,9 @@ final class PlanExecution {
             return handleFailure(failure, null);
         }
         // Outdated lookup rows may also have caused the attempt's failure.
-        if (outcome instanceof AttemptOutcome.Failed && !scope.await(versionCheck.confirmation())) {
+        if (outcome instanceof AttemptOutcome.Failed(ZaffreException failure, int workerIndex)
+                && (workerIndex == WorkerStates.NO_WORKER || !RetryPolicy.isWorkerFault(failure))
+                && !scope.await(versionCheck.confirmation())) {
             outcome = new AttemptOutcome.Rescheduled();
         }
         // A worker may be lost between the last row and the release.

@@ -29,7 +29,7 @@ final class RetryPolicy {
     private static final int MAX_RESCHEDULE_COUNT = 2;
 
     /** Each failure may take the store's timeout, and a query must fail within 30 s if the store is down. */
-    private static final int MAX_LOOKUP_RETRY_COUNT = 2;
+    private static final int MAX_LOOKUP_RETRY_COUNT = 1;
 
     private static final long MAX_BACKOFF_MILLIS = 250;
 

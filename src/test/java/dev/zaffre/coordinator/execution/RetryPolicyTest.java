@@ -96,9 +96,9 @@ class RetryPolicyTest {
     @Test
     void backupsAndRetriesShareOneLimitForFailedLookups() {
         ZaffreException failure = new ZaffreException(ErrorCode.LOOKUP_FAILED, "No response");
-        policy.recordBackup(failure);
+        assertThat(policy.allowsBackup(failure)).isTrue();
 
-        assertThat(policy.getBackoff(failure, "worker-0", SHORT_RUN_TIME)).isZero();
+        policy.recordBackup(failure);
         assertThat(policy.allowsBackup(failure)).isFalse();
         assertThatThrownBy(() -> policy.getBackoff(failure, "worker-1", SHORT_RUN_TIME))
                 .isSameAs(failure);
