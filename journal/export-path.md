@@ -44,3 +44,22 @@ sequential read may have the largest window (it had 1/N of the total, so 64KB wi
   It copies each HTTP/2 frame, because Arrow's marshaller puts a heap buffer into every message.
 - E2's largest remaining costs are the prefetch of sorted rows, the lookup's buckets (42 ns), and the two passes that load
   the sort keys (34 ns). Its fetch cannot start before the first range is sorted, so the fetch rate bounds it too.
+
+## Encoding the next page ahead
+
+A client that fetches one page at a time waits while one thread encodes it. `PagePrefetcher` encodes the next page on several threads
+meanwhile. E1 had 19.8M spooled rows, in pages of 100,000; the coordinator had three cores and a Python client one, **on a shared
+host** (load average 22). The variants alternated in one process.
+
+| format and client | M rows/s, streamed | prefetched | coordinator ns a row, streamed | prefetched |
+| --- | --- | --- | --- | --- |
+| CSV | 4.7 to 6.1 | 9.5 to 10.4 | 184 to 225 | 210 to 229 |
+| Arrow, `http.client`'s `read` | 12.1 to 15.5 | 12.7 to 15.7 | 63 to 82 | 88 to 106 |
+| Arrow, `readinto` one reused buffer | 17.8 to 27.3 | 21.6 to 26.0 | 56 to 81 | 73 to 87 |
+
+It is kept for CSV and JSON. For Arrow it gains nothing: the client alone takes 42 to 55 ns a row with `read`, and the kernel copies a
+page that has left the CPU's cache at a third of the speed. **The target of 30M rows/s is missed.** Sending a prefetched page with
+`Content-Length` was worse still: the same client then took up to 160 ns a row.
+
+One Flight SQL stream was left as it is, at 14.5 to 16.6M rows/s here against a target of 25M. pyarrow took 67 ns of CPU a row, more than
+the encoder (48) or the event loop (49).

@@ -12,7 +12,7 @@ Only the choices under "Measurements" were timed. The others were decided by rea
 - **One table deduplicates, coalesces and caches.** A miss leaves a pending entry that names the group of keys in
   flight. Separate structures would cost a random access each. Any entry may be evicted, because a waiting batch holds
   the group itself, so correctness does not depend on the size of the cache.
-- **One cache for each set of columns**, with the row packed into the slot: 16 bytes for a key and one short string.
+- **One cache for each set of columns** (narrow rows now [share one](packed-lookup-cache.md)), with the row packed into the slot: 16 bytes for a key and one short string.
   A cache of the union of all requested columns would warm up once, but one `SELECT *` would widen it for good.
 - **32 locks for the worker, each with its own budget.** A batch is sorted by partition and takes each lock once. Tables
   of different caches compete inside a partition, so no lock is ever taken inside another partition's.

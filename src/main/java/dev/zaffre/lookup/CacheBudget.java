@@ -1,6 +1,6 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.lookup.table.PackedTable;
+import dev.zaffre.lookup.table.PackedRowTable;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -30,7 +30,7 @@ final class CacheBudget {
     private final Semaphore freePages;
 
     CacheBudget(long maxByteCount) {
-        freePages = new Semaphore(Math.clamp(maxByteCount / PackedTable.PAGE_BYTE_COUNT, 1, Integer.MAX_VALUE));
+        freePages = new Semaphore(Math.clamp(maxByteCount / PackedRowTable.PAGE_BYTE_COUNT, 1, Integer.MAX_VALUE));
     }
 
     /** Gives {@code member} its first page, and returns false if there is none. */

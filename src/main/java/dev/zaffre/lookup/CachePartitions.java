@@ -1,6 +1,6 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.lookup.table.PackedTable;
+import dev.zaffre.lookup.table.PackedRowTable;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,7 +32,7 @@ final class CachePartitions implements CacheBudget.Member {
 
     /** Returns the bytes that each partition may use. */
     long getPartitionLimit() {
-        return (long) pageCount.get() * PackedTable.PAGE_BYTE_COUNT / partitions.size();
+        return (long) pageCount.get() * PackedRowTable.PAGE_BYTE_COUNT / partitions.size();
     }
 
     /** Raises that limit toward {@code byteCount} as far as the budget allows, and returns it. */

@@ -3,7 +3,7 @@ package dev.zaffre.lookup;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.PackedLayout;
-import dev.zaffre.lookup.table.PackedTable;
+import dev.zaffre.lookup.table.PackedRowTable;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link PackedTable} of a {@link RowCache}, with its locks and its pages of the budget. It closes for good when a row
+ * The {@link PackedRowTable} of a {@link RowCache}, with its locks and its pages of the budget. It closes for good when a row
  * does not fit one word. The writer's lock is taken before the structure's, and readers never wait for the former.
  */
 final class PackedCache implements CacheBudget.Member, AutoCloseable {
@@ -23,7 +23,7 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     private final MemoryContext memory;
     private final Lock writerLock = new ReentrantLock();
     private final ReadWriteLock structureLock = new ReentrantReadWriteLock();
-    private volatile @Nullable PackedTable table;
+    private volatile @Nullable PackedRowTable table;
     private final AtomicInteger pageCount = new AtomicInteger();
     private volatile long lastProbeNanos = System.nanoTime();
 
@@ -34,7 +34,7 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
         if (supportsTypes(projection) && budget.tryAddMember(this)) {
             pageCount.set(1);
             try {
-                table = new PackedTable(projection.columns().size(), memory);
+                table = new PackedRowTable(projection.columns().size(), memory);
             } catch (RuntimeException e) {
                 close();
                 throw e;
@@ -53,13 +53,13 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     }
 
     /** Returns the result of {@code reader}, which runs beside other readers and a writer, or false if this is closed. */
-    boolean readTable(Predicate<PackedTable> reader) {
+    boolean readTable(Predicate<PackedRowTable> reader) {
         lastProbeNanos = System.nanoTime();
         return runLocked(structureLock.readLock(), reader);
     }
 
     /** As {@link #readTable}, for the only writer. */
-    boolean writeTable(Predicate<PackedTable> writer) {
+    boolean writeTable(Predicate<PackedRowTable> writer) {
         return runLocked(writerLock, open -> {
             if (open.needsPage() && budget.tryAcquirePage(this)) {
                 pageCount.incrementAndGet();
@@ -70,7 +70,7 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     }
 
     /** Lets the writer change the layout. Returns false, and changes nothing, if {@code layout} is absent. */
-    boolean trySetLayout(PackedTable open, @Nullable PackedLayout layout) {
+    boolean trySetLayout(PackedRowTable open, @Nullable PackedLayout layout) {
         return layout != null
                 && runLocked(layout.hasSameBits(open.getLayout()) ? writerLock : structureLock.writeLock(), _ -> {
                     open.setLayout(layout);
@@ -117,10 +117,10 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
         budget.removeMember(this, pageCount.getAndSet(0));
     }
 
-    private boolean runLocked(Lock lock, Predicate<PackedTable> action) {
+    private boolean runLocked(Lock lock, Predicate<PackedRowTable> action) {
         lock.lock();
         try {
-            PackedTable open = table;
+            PackedRowTable open = table;
             return open != null && action.test(open);
         } finally {
             lock.unlock();

@@ -3,7 +3,7 @@ package dev.zaffre.lookup;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.table.PackedKeys;
 import dev.zaffre.lookup.table.PackedLayout;
-import dev.zaffre.lookup.table.PackedTable;
+import dev.zaffre.lookup.table.PackedRowTable;
 import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.lookup.table.RowHeader;
 
@@ -82,7 +82,7 @@ final class PackedProber {
     }
 
     /** Fills {@code entries} and {@code missedRows}, unless the tags are too narrow. A NULL key is ABSENT. */
-    private boolean readEntries(PackedTable table, Vector keys, int rowCount) {
+    private boolean readEntries(PackedRowTable table, Vector keys, int rowCount) {
         entryLayout = table.getLayout();
         if (!entryLayout.holdsKeys(packedKeys)) {
             return false;
@@ -103,9 +103,9 @@ final class PackedProber {
         return count;
     }
 
-    private void claimMisses(PackedTable table, Vector keys, ProbeResult result) {
-        for (int startIndex = 0; startIndex < missCount; startIndex += PackedTable.CHUNK_KEY_COUNT) {
-            int endIndex = Math.min(missCount, startIndex + PackedTable.CHUNK_KEY_COUNT);
+    private void claimMisses(PackedRowTable table, Vector keys, ProbeResult result) {
+        for (int startIndex = 0; startIndex < missCount; startIndex += PackedRowTable.CHUNK_KEY_COUNT) {
+            int endIndex = Math.min(missCount, startIndex + PackedRowTable.CHUNK_KEY_COUNT);
             table.prefetchKeys(packedKeys, missedRows, startIndex, endIndex - startIndex);
             claimChunk(table, keys, startIndex, endIndex, result);
         }
@@ -113,7 +113,7 @@ final class PackedProber {
         claims.sealGroup(keys, result);
     }
 
-    private void claimChunk(PackedTable table, Vector keys, int startIndex, int endIndex, ProbeResult result) {
+    private void claimChunk(PackedRowTable table, Vector keys, int startIndex, int endIndex, ProbeResult result) {
         long groupId = claims.openOwnGroup(result).getId();
         for (int index = startIndex; index < endIndex; index++) {
             int row = missedRows[index];

@@ -9,7 +9,7 @@ import dev.zaffre.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 
 /**
- * The integer keys of one batch, with the scratch arrays of a search in a {@link PackedTable}. The low bits of a key
+ * The integer keys of one batch, with the scratch arrays of a search in a {@link PackedRowTable}. The low bits of a key
  * are implied by its bucket, so a tag holds only the others, and whether the entry is in the alternate bucket. A NULL
  * key counts as 0. Reusable; not thread-safe.
  */
@@ -22,12 +22,12 @@ public final class PackedKeys {
     long[] values = new long[0];
 
     /** For each key of the current chunk. */
-    final long[] homeBuckets = new long[PackedTable.CHUNK_KEY_COUNT];
+    final long[] homeBuckets = new long[PackedRowTable.CHUNK_KEY_COUNT];
 
     /** For some keys of the current chunk, whose rows are {@link #alternateRows}. */
-    final long[] alternateBuckets = new long[PackedTable.CHUNK_KEY_COUNT];
+    final long[] alternateBuckets = new long[PackedRowTable.CHUNK_KEY_COUNT];
 
-    final int[] alternateRows = new int[PackedTable.CHUNK_KEY_COUNT];
+    final int[] alternateRows = new int[PackedRowTable.CHUNK_KEY_COUNT];
 
     private long tagBits;
 

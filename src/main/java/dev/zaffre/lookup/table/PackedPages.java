@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The pages of a {@link PackedTable}, under extendible hashing: each owns an aligned range of a directory. The table
+ * The pages of a {@link PackedRowTable}, under extendible hashing: each owns an aligned range of a directory. The table
  * grows and shrinks by one huge page at a time, so no step takes long or needs a second copy.
  */
 final class PackedPages {
@@ -77,7 +77,7 @@ final class PackedPages {
     }
 
     private Page createPage() {
-        pages.add(new Page(memory.allocateZeroed(PackedTable.PAGE_BYTE_COUNT)));
+        pages.add(new Page(memory.allocateZeroed(PackedRowTable.PAGE_BYTE_COUNT)));
         // A concurrent reader must not see the page's address before its zeros.
         VarHandle.releaseFence();
         return pages.getLast();

@@ -12,7 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 
 /**
- * Rows that are the entries of a {@link PackedTable}. One that had to be fetched may not fit an entry, so its word is
+ * Rows that are the entries of a {@link PackedRowTable}. One that had to be fetched may not fit an entry, so its word is
  * negative and holds its state and its index in a {@link RowBlock}. Reusable; not thread-safe.
  */
 public final class PackedRows implements LookupRows {
@@ -107,37 +107,53 @@ public final class PackedRows implements LookupRows {
         RowField field = format.getField(columnIndex);
         Buffer values = output.prepareValues(count);
         Buffer nulls = output.prepareNulls(count);
-        int nullCount = decodeCodes(columnIndex, source.address(), count, values.address(), nulls.address());
+        long codeMask = layout.getMask(columnIndex) << layout.getShift(columnIndex);
+        boolean hasNulls = decodeCodes(source, count, codeMask, layout.getShift(columnIndex), values);
+        if (field.interner() == null) {
+            decodeNumbers(values, count);
+        }
+        if (hasNulls) {
+            flagNulls(source.address(), count, codeMask, nulls.address());
+        } else if (pendingCount > 0) {
+            nulls.slice(0, count).fill((byte) 0);
+        }
         if (pendingCount > 0) {
-            nullCount -= copyFetchedValues(field, source.address(), count, values.address(), nulls.address());
+            hasNulls |= copyFetchedValues(field, source.address(), count, values.address(), nulls.address());
         }
         StringHeap heap = fetchedRows.getHeap();
-        return field.createVector(values, nullCount > 0 ? nulls : null, count, heap.getByteCount() > 0 ? heap : null);
+        return field.createVector(values, hasNulls ? nulls : null, count, heap.getByteCount() > 0 ? heap : null);
     }
 
-    /** Reverses {@link RowField#readCodes}, with NULL for a fetched row, and returns the number of NULLs. */
-    private int decodeCodes(int columnIndex, long source, int count, long values, long nulls) {
-        int shift = layout.getShift(columnIndex);
-        long mask = layout.getMask(columnIndex);
-        boolean isString = format.getField(columnIndex).interner() != null;
-        int nullCount = 0;
+    /** Subtracts 1 from each code except that of NULL, and returns whether a row that was not fetched is NULL. */
+    private static boolean decodeCodes(Buffer source, int count, long codeMask, int shift, Buffer values) {
+        long nullBits = 0;
         for (int row = 0; row < count; row++) {
-            long entry = NativeMemory.getLong(source + 8L * row);
-            long value = ((entry >>> shift) & mask & ~(entry >> 63)) - 1;
-            int isNull = (int) (value >>> 63);
-            value += isNull;
-            NativeMemory.setLong(values + 8L * row, isString ? value : PackedLayout.decodeZigZag(value));
-            NativeMemory.setByte(nulls + row, (byte) isNull);
-            nullCount += isNull;
+            long entry = source.getLong(row);
+            long value = ((entry & codeMask) >>> shift) - 1;
+            values.setLong(row, value & ~(value >> 63));
+            nullBits |= value & ~entry;
         }
-        return nullCount;
+        return nullBits < 0;
     }
 
-    /** Returns the number of fetched values that are not NULL. */
-    private int copyFetchedValues(RowField field, long source, int count, long values, long nulls) {
+    private static void decodeNumbers(Buffer values, int count) {
+        for (int row = 0; row < count; row++) {
+            values.setLong(row, PackedLayout.decodeZigZag(values.getLong(row)));
+        }
+    }
+
+    private static void flagNulls(long source, int count, long codeMask, long nulls) {
+        for (int row = 0; row < count; row++) {
+            NativeMemory.setByte(nulls + row, (byte)
+                    (((NativeMemory.getLong(source + 8L * row) & codeMask) - 1) >>> 63));
+        }
+    }
+
+    /** Returns whether a fetched value is NULL. */
+    private boolean copyFetchedValues(RowField field, long source, int count, long values, long nulls) {
         boolean hasAllRows = source == entries.address();
         int candidateCount = hasAllRows ? pendingCount : count;
-        int presentCount = 0;
+        int commonPresence = 1;
         for (int index = 0; index < candidateCount; index++) {
             int row = hasAllRows ? getPendingRow(index) : index;
             long entry = NativeMemory.getLong(source + 8L * row);
@@ -146,9 +162,9 @@ public final class PackedRows implements LookupRows {
                 int presence = field.getPresence(address);
                 NativeMemory.setLong(values + 8L * row, field.getWord(address));
                 NativeMemory.setByte(nulls + row, (byte) (presence ^ 1));
-                presentCount += presence;
+                commonPresence &= presence;
             }
         }
-        return presentCount;
+        return commonPresence == 0;
     }
 }

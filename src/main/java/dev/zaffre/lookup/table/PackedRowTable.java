@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * a race can hide, duplicate or restore an entry, but never pairs a key with another's row. {@link #dropPage} and a
  * {@link #setLayout} that moves bits need exclusive access.
  */
-public final class PackedTable {
+public final class PackedRowTable {
     public static final int PAGE_BYTE_COUNT = PackedBuckets.BYTE_COUNT << PackedKeys.BUCKET_BIT_COUNT;
 
     private static final int SPLIT_ENTRY_COUNT = (int) (0.6 * PAGE_BYTE_COUNT / Long.BYTES);
@@ -32,7 +32,7 @@ public final class PackedTable {
     private volatile PackedLayout layout;
     private int evictionCount;
 
-    public PackedTable(int columnCount, MemoryContext memory) {
+    public PackedRowTable(int columnCount, MemoryContext memory) {
         pages = new PackedPages(memory);
         layout = new PackedLayout(columnCount);
     }
