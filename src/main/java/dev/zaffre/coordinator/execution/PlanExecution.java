@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import java.util.Optional;
 import com.google.common.base.Stopwatch;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Type;
@@ -52,7 +53,7 @@ final class PlanExecution {
         AWAITING_IMAGES,
         /** An attempt samples the keys of a range output. Next: SAMPLING, RUNNING or BACKING_OFF. */
         SAMPLING,
-        /** Next: FINISHED, BACKING_OFF or SUSPENDED. */
+        /** Next: FINISHED, BACKING_OFF, SUSPENDED, or RUNNING after a {@link SortPrefix}. */
         RUNNING,
         /** Next: AWAITING_IMAGES. */
         BACKING_OFF,
@@ -166,10 +167,11 @@ final class PlanExecution {
                                 Objects.requireNonNull(descriptors.get(imageId)).bounds(),
                         tables::countCandidateRows)
                 .narrowScans(plan);
-        return runAttempts(
-                new LayoutRequest(target.adaptPlan(narrowedPlan), tables, listRemainingSplits(target)),
-                target,
-                monitor);
+        Optional<SortPrefix> parts = SortPrefix.dividePlan(narrowedPlan, samplesByFragment.getOrDefault(0, List.of()), tables::countCandidateRows).filter(_ -> target.tryExpectPrefix());
+        boolean runsPrefix = parts.isPresent() && !target.hasPrefix();
+        QueryPlan attemptPlan = parts.map(runsPrefix ? SortPrefix::prefix : SortPrefix::remainder).orElse(narrowedPlan);
+        State next = runAttempts(new LayoutRequest(target.adaptPlan(attemptPlan), tables, listRemainingSplits(target)), target, monitor);
+        return next == State.FINISHED && runsPrefix ? State.RUNNING : next;
     }
 
     private State backOff(ResultTarget target) {

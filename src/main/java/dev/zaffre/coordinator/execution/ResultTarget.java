@@ -25,6 +25,12 @@ interface ResultTarget {
     /** Returns whether another attempt can certainly continue a partly written result. */
     boolean isRetrySafe();
 
+    /** Asks the target to take two results in turn, a prefix and the remainder, and returns whether it will. */
+    default boolean tryExpectPrefix() { return false; }
+
+    /** Returns whether the prefix is complete, so that attempts must produce the remainder. {@link #prepareRetry} may undo it. */
+    default boolean hasPrefix() { return false; }
+
     /** Returns whether something waits for more rows now. */
     default boolean isAwaited() {
         return true;

@@ -35,7 +35,7 @@ final class SpoolTarget implements ResultTarget {
     private final RowLedger ledger = new RowLedger();
     private final Map<Integer, BitSet> completeSplitsByFragment = new HashMap<>();
     private volatile boolean hasRows;
-    private volatile boolean complete;
+    private volatile boolean complete; private volatile boolean expectsPrefix; private volatile boolean hasPrefix;
 
     SpoolTarget(QueryPlan plan, ResultWriter writer, MemoryShortage memoryShortage) {
         this.memoryShortage = memoryShortage;
@@ -64,7 +64,7 @@ final class SpoolTarget implements ResultTarget {
         if (writer.tryReset()) {
             ledger.clear();
             completeSplitsByFragment.clear();
-            hasRows = false;
+            hasRows = false; hasPrefix = false;
         } else {
             ledger.beginResume();
         }
@@ -75,7 +75,11 @@ final class SpoolTarget implements ResultTarget {
         return sequences.hasRepeatableRows();
     }
 
-    @Override
+    @Override public boolean tryExpectPrefix() { expectsPrefix = true; return true; }
+
+ @Override public boolean hasPrefix() { return hasPrefix; }
+
+ @Override
     public boolean isAwaited() {
         return writer.isAwaited();
     }
@@ -136,7 +140,7 @@ final class SpoolTarget implements ResultTarget {
             if (ledger.getRowCount() < sequences.getEndOffset() || !sequences.areIndependent()) {
                 ledger.checkAllDropped();
             }
-            complete = true;
+            if (expectsPrefix && !hasPrefix) { ledger.clear(); hasPrefix = true; return; } complete = true;
             writer.finish();
         }
 

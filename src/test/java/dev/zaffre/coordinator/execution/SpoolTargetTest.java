@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -109,6 +110,28 @@ class SpoolTargetTest {
         writeFrame(sink, Batch.NO_SOURCE, List.of(1L, 2L), false);
         assertThatThrownBy(() -> sink.finish(SplitCoverage.NONE)).isInstanceOf(FinalFailure.class);
         assertThat(writer.finished).isFalse();
+    }
+
+    @Test
+    void aRetryKeepsThePrefixOnlyIfRowsHaveBeenDelivered() {
+        SpoolTarget target = new SpoolTarget(createPlan(true), writer, new MemoryShortage());
+        assertThat(target.tryExpectPrefix()).isTrue();
+        for (boolean hasDelivered : List.of(false, true)) {
+            FrameSink prefixSink = openSink(target);
+            writeFrame(prefixSink, Batch.NO_SOURCE, List.of(1L, 2L), false);
+            prefixSink.finish(SplitCoverage.NONE);
+            writeFrame(openSink(target), Batch.NO_SOURCE, List.of(3L), false);
+            writer.hasDelivered = hasDelivered;
+            target.prepareRetry();
+            assertThat(target.hasPrefix()).isEqualTo(hasDelivered);
+            assertThat(target.isComplete()).isFalse();
+        }
+        FrameSink remainderSink = openSink(target);
+        writeFrame(remainderSink, Batch.NO_SOURCE, List.of(3L, 4L), false);
+        remainderSink.finish(SplitCoverage.NONE);
+
+        assertThat(target.isComplete()).isTrue();
+        assertThat(writer.values).containsExactly(1L, 2L, 3L, 4L);
     }
 
     private void runUntilComplete(SpoolTarget target, Random random, long maxRowCount) {
