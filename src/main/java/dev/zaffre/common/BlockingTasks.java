@@ -5,7 +5,7 @@ import java.util.concurrent.Executors;
 
 /**
  * Runs a node's blocking work on reused platform threads. Nodes use no virtual threads, which can deadlock while classes
- * load; journal/workload-isolation.md.
+ * load; journal/worker-isolation.md.
  */
 public final class BlockingTasks {
     private static final ExecutorService SHARED_EXECUTOR = createExecutor("blocking");

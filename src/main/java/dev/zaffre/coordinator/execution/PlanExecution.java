@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.execution;
 
-import java.util.Optional;
 import com.google.common.base.Stopwatch;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Type;
@@ -32,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -167,10 +167,14 @@ final class PlanExecution {
                                 Objects.requireNonNull(descriptors.get(imageId)).bounds(),
                         tables::countCandidateRows)
                 .narrowScans(plan);
-        Optional<SortPrefix> parts = SortPrefix.dividePlan(narrowedPlan, samplesByFragment.getOrDefault(0, List.of()), tables::countCandidateRows).filter(_ -> target.tryExpectPrefix());
+        Optional<SortPrefix> parts = SortPrefix.dividePlan(
+                        narrowedPlan, samplesByFragment.getOrDefault(0, List.of()), tables::countCandidateRows)
+                .filter(_ -> target.tryExpectPrefix());
         boolean runsPrefix = parts.isPresent() && !target.hasPrefix();
-        QueryPlan attemptPlan = parts.map(runsPrefix ? SortPrefix::prefix : SortPrefix::remainder).orElse(narrowedPlan);
-        State next = runAttempts(new LayoutRequest(target.adaptPlan(attemptPlan), tables, listRemainingSplits(target)), target, monitor);
+        QueryPlan attemptPlan = parts.map(runsPrefix ? SortPrefix::prefix : SortPrefix::remainder)
+                .orElse(narrowedPlan);
+        State next = runAttempts(
+                new LayoutRequest(target.adaptPlan(attemptPlan), tables, listRemainingSplits(target)), target, monitor);
         return next == State.FINISHED && runsPrefix ? State.RUNNING : next;
     }
 

@@ -26,10 +26,14 @@ interface ResultTarget {
     boolean isRetrySafe();
 
     /** Asks the target to take two results in turn, a prefix and the remainder, and returns whether it will. */
-    default boolean tryExpectPrefix() { return false; }
+    default boolean tryExpectPrefix() {
+        return false;
+    }
 
     /** Returns whether the prefix is complete, so that attempts must produce the remainder. {@link #prepareRetry} may undo it. */
-    default boolean hasPrefix() { return false; }
+    default boolean hasPrefix() {
+        return false;
+    }
 
     /** Returns whether something waits for more rows now. */
     default boolean isAwaited() {

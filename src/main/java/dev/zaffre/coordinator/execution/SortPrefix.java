@@ -1,24 +1,24 @@
 package dev.zaffre.coordinator.execution;
 
-import dev.zaffre.plan.SortKey;
-import dev.zaffre.plan.JoinType;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.plan.PlanNode;
-import dev.zaffre.plan.Expressions;
-import java.util.Optional;
-import dev.zaffre.plan.PlanChains;
-import dev.zaffre.plan.ImageSpec;
-import dev.zaffre.plan.Output;
-import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.plan.QueryPlan;
-import java.util.function.ToLongFunction;
-import dev.zaffre.plan.Fragment;
-import java.util.ArrayList;
 import dev.zaffre.plan.Expression;
-import java.util.List;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Expressions;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.JoinType;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanChains;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.SortKey;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A range-partitioned ORDER BY as two plans, whose scans divide the rows at one value of the first sort key. The small
@@ -32,7 +32,8 @@ record SortPrefix(QueryPlan prefix, QueryPlan remainder) {
     private static final double MAX_SCANNED_ROWS_PER_RESULT_ROW = 16;
 
     /** Divides {@code plan}, if its first sort key is a scanned column. {@code sample} holds sorted keys of fragment 0. */
-    static Optional<SortPrefix> dividePlan(QueryPlan plan, List<List<Literal>> sample, ToLongFunction<PlanNode.Scan> candidateCounter) {
+    static Optional<SortPrefix> dividePlan(
+            QueryPlan plan, List<List<Literal>> sample, ToLongFunction<PlanNode.Scan> candidateCounter) {
         Fragment source = plan.fragments().getFirst();
         if (sample.isEmpty() || !(source.output() instanceof Output.Range range) || !isPlainSort(plan)) {
             return Optional.empty();
@@ -45,7 +46,8 @@ record SortPrefix(QueryPlan prefix, QueryPlan remainder) {
             return Optional.empty();
         }
         ScalarFunction before = key.descending() ? ScalarFunction.GREATER_THAN : ScalarFunction.LESS_THAN;
-        ScalarFunction notBefore = key.descending() ? ScalarFunction.LESS_THAN_OR_EQUAL : ScalarFunction.GREATER_THAN_OR_EQUAL;
+        ScalarFunction notBefore =
+                key.descending() ? ScalarFunction.LESS_THAN_OR_EQUAL : ScalarFunction.GREATER_THAN_OR_EQUAL;
         PlanNode.Scan prefixScan = filterScan(source, before, column, bound, key.nullsFirst());
         if (candidateCounter.applyAsLong(prefixScan) > MAX_SCANNED_ROWS_PER_RESULT_ROW * plan.estimatedRowCount()) {
             return Optional.empty();
@@ -70,29 +72,63 @@ record SortPrefix(QueryPlan prefix, QueryPlan remainder) {
     /** Returns the scanned column that is output {@code index} of {@code step}, if all steps work row by row. */
     private static @Nullable ColumnReference traceColumn(PlanNode step, int index) {
         return switch (step) {
-            case PlanNode.Scan scan -> new ColumnReference(scan.outputs().get(index), scan.getOutputTypes().get(index));
-            case PlanNode.Project project when project.projections().get(index) instanceof ColumnReference column -> traceColumn(project.input(), column.index());
-            case PlanNode.BroadcastJoin join when join.joinType() != JoinType.MATCHED_ROWS && index < join.probeOutputs().size() -> traceColumn(join.input(), join.probeOutputs().get(index));
-            case PlanNode.LookupJoin join when index < join.probeOutputs().size() -> traceColumn(join.input(), join.probeOutputs().get(index));
+            case PlanNode.Scan scan ->
+                new ColumnReference(
+                        scan.outputs().get(index), scan.getOutputTypes().get(index));
+            case PlanNode.Project project
+            when project.projections().get(index) instanceof ColumnReference column ->
+                traceColumn(project.input(), column.index());
+            case PlanNode.BroadcastJoin join
+            when join.joinType() != JoinType.MATCHED_ROWS
+                    && index < join.probeOutputs().size() ->
+                traceColumn(join.input(), join.probeOutputs().get(index));
+            case PlanNode.LookupJoin join
+            when index < join.probeOutputs().size() ->
+                traceColumn(join.input(), join.probeOutputs().get(index));
             default -> null;
         };
     }
 
-    private static PlanNode.Scan filterScan(Fragment source, ScalarFunction comparison, ColumnReference column, Literal bound, boolean keepsNulls) {
+    private static PlanNode.Scan filterScan(
+            Fragment source, ScalarFunction comparison, ColumnReference column, Literal bound, boolean keepsNulls) {
         PlanNode.Scan scan = (PlanNode.Scan) source.getSource();
         Expression condition = Scalars.test(comparison, column, bound);
         List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(scan.filter()));
-        conjuncts.add(keepsNulls ? Scalars.or(List.of(condition, Scalars.test(ScalarFunction.IS_NULL, column))) : condition);
-        return new PlanNode.Scan(scan.tableName(), scan.tableVersion(), scan.columns(), Expressions.combineConjuncts(conjuncts), scan.outputs());
+        conjuncts.add(
+                keepsNulls ? Scalars.or(List.of(condition, Scalars.test(ScalarFunction.IS_NULL, column))) : condition);
+        return new PlanNode.Scan(
+                scan.tableName(),
+                scan.tableVersion(),
+                scan.columns(),
+                Expressions.combineConjuncts(conjuncts),
+                scan.outputs());
     }
 
     private static QueryPlan replaceScan(QueryPlan plan, PlanNode.Scan scan, double rowFraction) {
         Fragment source = plan.fragments().getFirst();
         Fragment sort = plan.fragments().get(1);
         List<Fragment> fragments = List.of(
-                new Fragment(source.id(), PlanChains.replaceSource(source.root(), scan), source.placement(), source.output(), source.estimatedInputRowCount(), null),
-                new Fragment(sort.id(), sort.root(), sort.placement(), sort.output(), (long) (rowFraction * sort.estimatedInputRowCount()), null),
+                new Fragment(
+                        source.id(),
+                        PlanChains.replaceSource(source.root(), scan),
+                        source.placement(),
+                        source.output(),
+                        source.estimatedInputRowCount(),
+                        null),
+                new Fragment(
+                        sort.id(),
+                        sort.root(),
+                        sort.placement(),
+                        sort.output(),
+                        (long) (rowFraction * sort.estimatedInputRowCount()),
+                        null),
                 plan.getRoot());
-        return new QueryPlan(plan.columns(), plan.images(), fragments, plan.ordered(), (long) (rowFraction * plan.estimatedRowCount()), plan.estimatedRowSize());
+        return new QueryPlan(
+                plan.columns(),
+                plan.images(),
+                fragments,
+                plan.ordered(),
+                (long) (rowFraction * plan.estimatedRowCount()),
+                plan.estimatedRowSize());
     }
 }

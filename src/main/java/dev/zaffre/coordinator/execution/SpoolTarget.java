@@ -35,7 +35,9 @@ final class SpoolTarget implements ResultTarget {
     private final RowLedger ledger = new RowLedger();
     private final Map<Integer, BitSet> completeSplitsByFragment = new HashMap<>();
     private volatile boolean hasRows;
-    private volatile boolean complete; private volatile boolean expectsPrefix; private volatile boolean hasPrefix;
+    private volatile boolean complete;
+    private volatile boolean expectsPrefix;
+    private volatile boolean hasPrefix;
 
     SpoolTarget(QueryPlan plan, ResultWriter writer, MemoryShortage memoryShortage) {
         this.memoryShortage = memoryShortage;
@@ -64,7 +66,8 @@ final class SpoolTarget implements ResultTarget {
         if (writer.tryReset()) {
             ledger.clear();
             completeSplitsByFragment.clear();
-            hasRows = false; hasPrefix = false;
+            hasRows = false;
+            hasPrefix = false;
         } else {
             ledger.beginResume();
         }
@@ -75,11 +78,18 @@ final class SpoolTarget implements ResultTarget {
         return sequences.hasRepeatableRows();
     }
 
-    @Override public boolean tryExpectPrefix() { expectsPrefix = true; return true; }
+    @Override
+    public boolean tryExpectPrefix() {
+        expectsPrefix = true;
+        return true;
+    }
 
- @Override public boolean hasPrefix() { return hasPrefix; }
+    @Override
+    public boolean hasPrefix() {
+        return hasPrefix;
+    }
 
- @Override
+    @Override
     public boolean isAwaited() {
         return writer.isAwaited();
     }
@@ -140,7 +150,12 @@ final class SpoolTarget implements ResultTarget {
             if (ledger.getRowCount() < sequences.getEndOffset() || !sequences.areIndependent()) {
                 ledger.checkAllDropped();
             }
-            if (expectsPrefix && !hasPrefix) { ledger.clear(); hasPrefix = true; return; } complete = true;
+            if (expectsPrefix && !hasPrefix) {
+                ledger.clear();
+                hasPrefix = true;
+                return;
+            }
+            complete = true;
             writer.finish();
         }
 
