@@ -36,7 +36,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.lifecycle.AfterTry;
 import net.jqwik.api.lifecycle.BeforeTry;
-import org.junit.jupiter.api.Test;
 
 class SpoolTargetTest {
     private static final List<Type> TYPES = List.of(Type.BIGINT);
@@ -112,7 +111,7 @@ class SpoolTargetTest {
         assertThat(writer.finished).isFalse();
     }
 
-    @Test
+    @Example
     void aRetryKeepsThePrefixOnlyIfRowsHaveBeenDelivered() {
         SpoolTarget target = new SpoolTarget(createPlan(true), writer, new MemoryShortage());
         assertThat(target.tryExpectPrefix()).isTrue();
