@@ -5,6 +5,9 @@ import java.util.List;
 
 /** The build side of broadcast joins. Its {@code id} is unique in a query, nested plans included. */
 public sealed interface ImageSpec {
+    /** The approximate size of the index of an image. */
+    int INDEX_BYTES_PER_ROW = 13;
+
     int id();
 
     /** Returns the key, as indexes into the image's columns. */

@@ -40,11 +40,28 @@ public final class QueryPlanner {
     private volatile @Nullable Generation latestGeneration;
 
     public QueryPlanner(Catalog catalog, Configuration configuration) {
+        this(catalog, configuration, Long.MAX_VALUE);
+    }
+
+    /** Creates a planner that broadcasts no build side of more than an estimated {@code maxImageSize} bytes. */
+    public QueryPlanner(Catalog catalog, Configuration configuration, long maxImageSize) {
+        this(
+                catalog,
+                new Fragmenter.Options(
+                        configuration.get(SqlSettings.SORT_STRATEGY),
+                        configuration.get(SqlSettings.PARTITIONED_JOIN_ROWS),
+                        maxImageSize,
+                        false),
+                configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
+                configuration.get(SqlSettings.CACHE_SIZE));
+    }
+
+    private QueryPlanner(
+            Catalog catalog, Fragmenter.Options fragmenterOptions, int sharedImageRowLimit, int cacheSize) {
         this.catalog = catalog;
-        this.fragmenterOptions = new Fragmenter.Options(
-                configuration.get(SqlSettings.SORT_STRATEGY), configuration.get(SqlSettings.PARTITIONED_JOIN_ROWS));
-        this.sharedImageRowLimit = configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT);
-        this.cacheSize = configuration.get(SqlSettings.CACHE_SIZE);
+        this.fragmenterOptions = fragmenterOptions;
+        this.sharedImageRowLimit = sharedImageRowLimit;
+        this.cacheSize = cacheSize;
     }
 
     public QueryPlan plan(String sql) {
@@ -60,6 +77,11 @@ public final class QueryPlanner {
         }
         List<Token> tokens = Lexer.tokenize(statement.text());
         return planStatement(tokens, Parameters.bindValues(tokens, statement.parameters()), generation, statement);
+    }
+
+    /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
+    public QueryPlan planWithPartitionedJoins(SqlStatement statement) {
+        return new QueryPlanner(catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0).plan(statement);
     }
 
     /** Checks a statement whose parameters have no values yet, by planning it with NULL for each. */

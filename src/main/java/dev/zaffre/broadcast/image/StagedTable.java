@@ -14,12 +14,12 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.memory.SpillSpace;
 import dev.zaffre.plan.ColumnBounds;
+import dev.zaffre.plan.ImageSpec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * several threads may replay it at once.
  */
 public final class StagedTable implements AutoCloseable {
-    private static final int INDEX_BYTES_PER_ROW = 13;
 
     /** One appended batch, with the offset of its frame in each column's file. */
     private record Block(int sourceId, int rowCount, List<Long> offsets) {}
@@ -79,7 +78,7 @@ public final class StagedTable implements AutoCloseable {
     /** Returns the bytes of an index and of the values as they were appended, where a string takes 4 more than its length. */
     public long estimateImageSize() {
         return columns.stream().mapToLong(column -> column.profile.getRawSize()).sum()
-                + (long) INDEX_BYTES_PER_ROW * rowCount;
+                + (long) ImageSpec.INDEX_BYTES_PER_ROW * rowCount;
     }
 
     public List<ColumnBounds> listBounds() {
@@ -155,19 +154,24 @@ public final class StagedTable implements AutoCloseable {
 
     /** Returns a source of all rows, for use after {@link #seal}. */
     public SourceOperator createSource(OperatorContext context) {
+        return createSource(context.getMemory(), context.getFragment().memory());
+    }
+
+    /** As {@link #createSource(OperatorContext)}. Without {@code dictionaryMemory}, the strings are flat. */
+    public SourceOperator createSource(MemoryContext decoderMemory, @Nullable MemoryContext dictionaryMemory) {
         List<Integer> columnIndexes = IntStream.range(0, columns.size()).boxed().toList();
-        List<BatchDecoder> decoders = createDecoders(
-                columnIndexes, context.getMemory(), context.getFragment().memory());
-        Iterator<Block> remainingBlocks = blocks.iterator();
+        List<BatchDecoder> decoders = createDecoders(columnIndexes, decoderMemory, dictionaryMemory);
         return new SourceOperator() {
+            private int blockIndex;
+
             @Override
             public Batch getOutput() {
-                return readBlock(remainingBlocks.next(), columnIndexes, decoders);
+                return readBlock(blocks.get(blockIndex++), columnIndexes, decoders);
             }
 
             @Override
             public boolean isFinished() {
-                return !remainingBlocks.hasNext();
+                return blockIndex == blocks.size();
             }
         };
     }

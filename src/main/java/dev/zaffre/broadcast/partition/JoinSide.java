@@ -1,58 +1,38 @@
 package dev.zaffre.broadcast.partition;
 
-import dev.zaffre.broadcast.image.StagedTable;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.Vector;
-import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.PlanNode;
-import java.util.ArrayList;
 import java.util.List;
 
-/** The staged rows of one side of a partitioned join. */
-final class JoinSide {
-    private final boolean isBuild;
-    private final List<Integer> columnIndexes;
-    private final StagedTable table;
-    private final List<ScratchVector> gatheredColumns;
-    private final int[] rows;
+/** One input of a partitioned join. */
+enum JoinSide {
+    BUILD,
+    PROBE;
 
-    JoinSide(PlanNode.PartitionedJoin node, boolean isBuild, OperatorContext context) {
-        this.isBuild = isBuild;
-        columnIndexes = isBuild ? node.buildColumns() : node.probeColumns();
-        List<Type> types =
-                columnIndexes.stream().map(node.input().getOutputTypes()::get).toList();
-        table = new StagedTable(
-                types, context.getMemory(), context.getFragment().spillAccount());
-        gatheredColumns = ScratchVector.createAll(types, context.getMemory());
-        rows = new int[context.getBatchSize()];
+    List<Type> listTypes(PlanNode.PartitionedJoin node) {
+        return listColumnIndexes(node).stream()
+                .map(node.input().getOutputTypes()::get)
+                .toList();
     }
 
-    StagedTable getTable() {
-        return table;
-    }
-
-    /** Stages those rows of the join's input that belong to this side. */
-    void addRows(Batch batch) {
-        Buffer buildFlags = batch.columns().getLast().values();
+    /** Returns this side's rows of the join's input, which may be none. {@code rows} and {@code targets} are scratch space. */
+    Batch selectRows(PlanNode.PartitionedJoin node, Batch input, int[] rows, List<ScratchVector> targets) {
+        Buffer buildFlags = input.columns().getLast().values();
         int count = 0;
-        for (int row = 0; row < batch.rowCount(); row++) {
+        for (int row = 0; row < input.rowCount(); row++) {
             rows[count] = row;
-            count += (int) buildFlags.getLong(row) ^ (isBuild ? 0 : 1);
+            count += (int) buildFlags.getLong(row) ^ (this == BUILD ? 0 : 1);
         }
-        if (count == 0) {
-            return;
-        }
-        List<Vector> columns = new ArrayList<>();
-        for (int columnIndex : columnIndexes) {
-            Vector column = batch.getColumn(columnIndex);
-            columns.add(
-                    count == batch.rowCount()
-                            ? column
-                            : gatheredColumns.get(columns.size()).gather(column, rows, count));
-        }
-        table.append(new Batch(count, columns));
+        Batch columns = new Batch(
+                input.rowCount(),
+                listColumnIndexes(node).stream().map(input::getColumn).toList());
+        return count == input.rowCount() ? columns : ScratchVector.gatherRows(targets, columns, rows, count);
+    }
+
+    private List<Integer> listColumnIndexes(PlanNode.PartitionedJoin node) {
+        return this == BUILD ? node.buildColumns() : node.probeColumns();
     }
 }

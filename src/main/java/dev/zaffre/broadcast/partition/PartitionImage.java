@@ -10,8 +10,8 @@ import dev.zaffre.broadcast.image.SectionWriter;
 import dev.zaffre.broadcast.image.StagedTable;
 import dev.zaffre.broadcast.join.ImageHandle;
 import dev.zaffre.broadcast.join.JoinDefinition;
-import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.SpillSpace;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,14 +23,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** The image of one task's build rows. Its sections are in the task's memory if that has room, and otherwise in files. */
 final class PartitionImage implements ImageHandle {
-    private final OperatorContext context;
+    private final MemoryContext memory;
+    private final MemoryContext dictionaryMemory;
+    private final SpillSpace.Account spillAccount;
     private final List<SectionFile> files = new ArrayList<>();
     private final CompletableFuture<Image> image = new CompletableFuture<>();
 
     private long spilledBytes;
 
-    PartitionImage(OperatorContext context) {
-        this.context = context;
+    PartitionImage(MemoryContext memory, MemoryContext dictionaryMemory, SpillSpace.Account spillAccount) {
+        this.memory = memory;
+        this.dictionaryMemory = dictionaryMemory;
+        this.spillAccount = spillAccount;
     }
 
     /** Builds the index and the columns that {@code join} reads from the sealed {@code rows}. It blocks. */
@@ -43,13 +47,9 @@ final class PartitionImage implements ImageHandle {
         KeyIndex index = new KeyIndex(writeSection(new KeyIndexWriter(rows, join.imageKeys())));
         for (int columnIndex : columnIndexes.stream().toArray()) {
             Buffer section = writeSection(new ColumnWriter(rows, columnIndex));
-            // A dictionary must outlive the operator.
             columns.put(
                     columnIndex,
-                    new ColumnSection(
-                            section,
-                            join.node().imageTypes().get(columnIndex),
-                            context.getFragment().memory()));
+                    new ColumnSection(section, join.node().imageTypes().get(columnIndex), dictionaryMemory));
         }
         image.complete(new Image(index, columns));
     }
@@ -62,15 +62,15 @@ final class PartitionImage implements ImageHandle {
     @Override
     public void close() {
         files.forEach(SectionFile::close);
-        context.getFragment().spillAccount().releaseBytes(spilledBytes);
+        spillAccount.releaseBytes(spilledBytes);
         spilledBytes = 0;
     }
 
     private Buffer writeSection(SectionWriter writer) throws IOException {
-        if (context.getMemory().canGrow(writer.getMaxSize())) {
-            return writer.writeToMemory(context.getMemory());
+        if (memory.canGrow(writer.getMaxSize())) {
+            return writer.writeToMemory(memory);
         }
-        SpillSpace.Account spillAccount = context.getFragment().spillAccount();
+
         spillAccount.reserveBytes(writer.getMaxSize());
         spilledBytes += writer.getMaxSize();
         files.add(SectionFile.write(spillAccount.getDirectory(), writer.getMaxSize(), writer::write));

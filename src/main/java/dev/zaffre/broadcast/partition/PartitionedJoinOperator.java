@@ -1,190 +1,198 @@
 package dev.zaffre.broadcast.partition;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.broadcast.image.KeyIndex;
-import dev.zaffre.broadcast.image.StagedTable;
-import dev.zaffre.broadcast.join.ImageRowsOperatorFactory;
-import dev.zaffre.broadcast.join.JoinDefinition;
-import dev.zaffre.broadcast.join.JoinOperatorFactory;
 import dev.zaffre.columnar.Batch;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Units;
+import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
-import dev.zaffre.execution.OperatorFactory;
-import dev.zaffre.execution.expression.ProjectOperatorFactory;
-import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.Expression.ColumnReference;
-import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.plan.JoinType;
+import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.plan.PlanNode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@link PlanNode.PartitionedJoin}. It stages both sides, on disk if memory is short, builds an image, and replays the
- * probe rows through the operators of a broadcast join.
+ * Runs {@link PlanNode.PartitionedJoin} as a {@link StagedJoin}. If that becomes too large, its rows and the remaining input
+ * are split by hash, and each part is read and joined in the same way. The rows of one key are never split: their image is
+ * a file that each probe reads in order.
  */
 public final class PartitionedJoinOperator implements Operator {
-    private static final long MIN_FLUSH_SIZE = 256 << 10;
+    /** The part of a worker's memory above which an image is split, because each of its tasks probes one at random. */
+    private static final double MAX_IMAGE_MEMORY_FRACTION = 0.125;
+
+    private static final int MAX_STAGED_ROW_COUNT = KeyIndex.MAX_ROW_COUNT / 2;
+
+    /** Rows that precede any further input. {@code onEnd} runs after the last. */
+    private record Replay(JoinSide side, SourceOperator source, Runnable onEnd) {}
 
     private final PlanNode.PartitionedJoin node;
     private final OperatorContext context;
-    private final JoinSide probeSide;
-    private final JoinSide buildSide;
-    private final PartitionImage image;
+    private final Map<JoinSide, List<ScratchVector>> selectedColumns;
+    private final int[] selectedRows;
+    private final Deque<Replay> replays = new ArrayDeque<>();
+    private final Deque<JoinSplitter.Partition> pendingPartitions = new ArrayDeque<>();
 
-    /** The operators of each remaining pass over the probe rows. */
-    private final Iterator<List<OperatorFactory>> passes;
+    private JoinSplitter.Partition partition = new JoinSplitter.Partition(Map.of(), 0, false);
+    private StagedJoin join;
 
-    private @Nullable NestedPipeline pass;
-    private CompletableFuture<?> blocker = CompletableFuture.completedFuture(null);
+    /** If present, it receives the rows of {@link #partition} instead of {@link #join}. */
+    private @Nullable JoinSplitter splitter;
+
+    private CompletableFuture<?> pendingIo = CompletableFuture.completedFuture(null);
     private boolean inputFinished;
+    private boolean hasImage;
 
     public PartitionedJoinOperator(PlanNode.PartitionedJoin node, OperatorContext context) {
         this.node = node;
         this.context = context;
-        probeSide = new JoinSide(node, false, context);
-        buildSide = new JoinSide(node, true, context);
-        image = new PartitionImage(context);
-        List<OperatorFactory> matches = List.of(
-                probeSide.getTable()::createSource,
-                new JoinOperatorFactory(defineJoin(node.join().joinType()), image, null));
-        passes = (node.preservesBuild() ? List.of(matches, listUnmatchedRowSteps()) : List.of(matches)).iterator();
+        selectedColumns = Maps.toMap(
+                List.of(JoinSide.values()), side -> ScratchVector.createAll(side.listTypes(node), context.getMemory()));
+        selectedRows = new int[context.getBatchSize()];
+        join = new StagedJoin(node, false, context);
     }
 
     @Override
     public boolean needsInput() {
-        return !inputFinished && blocker.state() == CompletableFuture.State.SUCCESS;
+        return !inputFinished && replays.isEmpty() && isReady();
     }
 
     @Override
     public void addInput(Batch batch) {
-        checkSize(batch.rowCount());
-        probeSide.addRows(batch);
-        buildSide.addRows(batch);
-        long bufferedSize =
-                probeSide.getTable().getBufferedSize() + buildSide.getTable().getBufferedSize();
-        // A full buffer doubles.
-        if (bufferedSize >= MIN_FLUSH_SIZE && !context.getMemory().canGrow(2 * bufferedSize)) {
-            blocker = context.runIo(() -> {
-                probeSide.getTable().flush();
-                buildSide.getTable().flush();
-                return true;
-            });
-        }
+        selectedColumns.forEach((side, columns) -> addRows(side, side.selectRows(node, batch, selectedRows, columns)));
+        limitStagedRows();
     }
 
     @Override
     public void finishInput() {
         inputFinished = true;
-        blocker = context.runIo(() -> {
-            probeSide.getTable().seal();
-            try (StagedTable buildRows = buildSide.getTable()) {
-                buildRows.seal();
-                image.buildSections(buildRows, defineJoin(node.join().joinType()), node.preservesBuild());
-            }
-            return true;
-        });
     }
 
     @Override
     public @Nullable Batch getOutput() {
-        if (blocker.isCompletedExceptionally()) {
-            throw ZaffreException.from(blocker.exceptionNow());
+        if (pendingIo.isCompletedExceptionally()) {
+            throw ZaffreException.from(pendingIo.exceptionNow());
         }
-        if (!inputFinished || blocker.state() != CompletableFuture.State.SUCCESS) {
+        if (!isReady()) {
             return null;
         }
-        if (pass == null) {
-            pass = new NestedPipeline();
-            pass.addOperators(passes.next(), context.getFragment());
+        if (hasImage && !join.isFinished()) {
+            return join.pollOutput();
         }
-        Batch output = pass.pollOutput();
-        if (pass.isFinished()) {
-            pass.close();
-            pass = null;
+        if (!replays.isEmpty()) {
+            continueReplay(replays.element());
+        } else if (inputFinished) {
+            finishPartition();
         }
-        return output;
+        return null;
     }
 
     @Override
     public boolean isFinished() {
-        return pass == null && !passes.hasNext();
+        return join.isFinished() && pendingPartitions.isEmpty();
     }
 
     @Override
     public @Nullable CompletableFuture<?> getBlocker() {
-        return blocker.isDone() ? null : blocker;
+        if (!pendingIo.isDone()) {
+            return pendingIo;
+        }
+        CompletableFuture<?> write = splitter == null ? null : splitter.getBlocker();
+        return write != null || replays.isEmpty()
+                ? write
+                : replays.element().source().getBlocker();
     }
 
     @Override
     public void close() {
-        try (image;
-                StagedTable _ = probeSide.getTable();
-                StagedTable _ = buildSide.getTable()) {
-            if (pass != null) {
-                pass.close();
+        join.close();
+    }
+
+    private boolean isReady() {
+        return pendingIo.state() == CompletableFuture.State.SUCCESS && (splitter == null || splitter.isWritable());
+    }
+
+    private void addRows(JoinSide side, Batch rows) {
+        if (splitter != null) {
+            splitter.addRows(side, rows);
+        } else if (rows.rowCount() > 0) {
+            join.addRows(side, rows);
+        }
+    }
+
+    private void limitStagedRows() {
+        if (splitter != null) {
+            return;
+        }
+        JoinSide largeSide = partition.isSkewed() ? null : findLargeSide();
+        if (largeSide != null) {
+            startSplit(largeSide);
+        } else if (join.needsFlush()) {
+            pendingIo = context.runIo(Executors.callable(join::flush));
+        }
+    }
+
+    private @Nullable JoinSide findLargeSide() {
+        for (JoinSide side : JoinSide.values()) {
+            if (join.getTable(side).getRowCount() > MAX_STAGED_ROW_COUNT) {
+                return side;
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        }
+        double maxImageSize =
+                MAX_IMAGE_MEMORY_FRACTION * context.getMemory().getPool().getLimit();
+        return join.getTable(JoinSide.BUILD).estimateImageSize() > maxImageSize ? JoinSide.BUILD : null;
+    }
+
+    private void startSplit(JoinSide largeSide) {
+        splitter = new JoinSplitter(node, partition.depth(), largeSide, context);
+        replays.push(new Replay(JoinSide.PROBE, join.createSource(JoinSide.PROBE), join::close));
+        replays.push(new Replay(JoinSide.BUILD, join.createSource(JoinSide.BUILD), () -> {}));
+        pendingIo = context.runIo(() -> {
+            join.seal();
+            return true;
+        });
+    }
+
+    private void continueReplay(Replay replay) {
+        if (replay.source().isFinished()) {
+            replays.remove().onEnd().run();
+            return;
+        }
+        Batch rows = replay.source().getOutput();
+        if (rows != null) {
+            addRows(replay.side(), rows);
+            limitStagedRows();
         }
     }
 
-    private List<OperatorFactory> listUnmatchedRowSteps() {
-        PlanNode.BroadcastJoin join = node.join();
-        JoinDefinition marking = defineJoin(JoinType.MATCHED_ROWS);
-        PlanNode.ImageRows unmatched = new PlanNode.ImageRows(
-                marking.node(), false, join.imageId(), join.imageTypes(), null, join.buildOutputs());
-        List<Type> types = join.getOutputTypes();
-        int probeOutputCount = join.probeOutputs().size();
-        List<Expression> outputs = IntStream.range(0, types.size())
-                .<Expression>mapToObj(index -> index < probeOutputCount
-                        ? new Literal(types.get(index), null)
-                        : new ColumnReference(index - probeOutputCount, types.get(index)))
-                .toList();
-        return List.of(
-                probeSide.getTable()::createSource,
-                new JoinOperatorFactory(marking, image, null),
-                new ImageRowsOperatorFactory(unmatched, image),
-                new ProjectOperatorFactory(new PlanNode.Project(unmatched, null, outputs)));
-    }
-
-    private JoinDefinition defineJoin(JoinType joinType) {
-        PlanNode.BroadcastJoin join = node.join();
-        return new JoinDefinition(
-                new PlanNode.BroadcastJoin(
-                        join.input(),
-                        joinType,
-                        join.imageId(),
-                        join.imageTypes(),
-                        join.probeKeys(),
-                        null,
-                        join.residual(),
-                        join.probeOutputs(),
-                        join.buildOutputs()),
-                IntStream.range(0, join.probeKeys().size()).boxed().toList());
-    }
-
-    /** Probes of a file that is larger than the memory would each wait for the disk. */
-    private void checkSize(int addedRowCount) {
-        long limit = context.getMemory().getPool().getLimit();
-        int rowCount = Math.max(
-                probeSide.getTable().getRowCount(), buildSide.getTable().getRowCount());
-        if (buildSide.getTable().estimateImageSize() > limit || addedRowCount > KeyIndex.MAX_ROW_COUNT - rowCount) {
-            throw new ZaffreException(
-                    ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                    "One partition of a join is too large for worker.memory_limit (%s) after %d build rows and %d probe rows"
-                            .formatted(
-                                    Units.formatSize(limit),
-                                    buildSide.getTable().getRowCount(),
-                                    probeSide.getTable().getRowCount()));
+    /** Takes the next step for a partition whose rows have all been added. */
+    private void finishPartition() {
+        if (splitter == null && !hasImage) {
+            hasImage = true;
+            pendingIo = context.runIo(() -> {
+                join.seal();
+                join.buildImage();
+                return true;
+            });
+        } else if (splitter == null) {
+            startNextPartition();
+        } else if (splitter.flush()) {
+            splitter.finish().forEach(pendingPartitions::push);
+            startNextPartition();
         }
+    }
+
+    private void startNextPartition() {
+        join.close();
+        join = new StagedJoin(node, true, context);
+        splitter = null;
+        hasImage = false;
+        partition = pendingPartitions.remove();
+        partition.sources().forEach((side, source) -> replays.add(new Replay(side, source, source::close)));
     }
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.broadcast.BroadcastSettings;
 import dev.zaffre.broadcast.ImageDirectory;
 import dev.zaffre.broadcast.LiveWorker;
 import dev.zaffre.common.Configuration;
@@ -57,7 +58,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new AdmissionController(configuration, memoryShortage));
         storage.setVersionPreparer(this::prepareImages);
         catalog = new ClusterCatalog(lookups, images, membership);
-        planner = new QueryPlanner(catalog, configuration);
+        planner = new QueryPlanner(catalog, configuration, configuration.get(BroadcastSettings.MAX_SIZE));
     }
 
     @Override
@@ -68,7 +69,10 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     private PinnedPlan planStatement(SqlStatement statement) {
         TableSnapshot tables = services.storage().pinTables();
         try {
-            return new PinnedPlan(catalog.planWith(tables, () -> planner.plan(statement)), tables);
+            return new PinnedPlan(
+                    catalog.planWith(tables, () -> planner.plan(statement)),
+                    tables,
+                    () -> catalog.planWith(tables, () -> planner.planWithPartitionedJoins(statement)));
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;

@@ -19,6 +19,7 @@ import dev.zaffre.storage.TableSnapshot;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,10 +29,11 @@ import org.slf4j.LoggerFactory;
 final class DistributedQuery implements PreparedQuery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQuery.class);
 
-    record PinnedPlan(QueryPlan plan, TableSnapshot tables) {}
+    /** {@code partitionedPlan} plans the statement again, for the same tables, with as few broadcasts as possible. */
+    record PinnedPlan(QueryPlan plan, TableSnapshot tables, Supplier<QueryPlan> partitionedPlan) {}
 
     private final ExecutionServices services;
-    private final PlanMonitor monitor;
+    private volatile PlanMonitor monitor;
     private final QueryScope scope;
     private final long submittedNanos = System.nanoTime();
     private final double planningMillis;
@@ -42,7 +44,8 @@ final class DistributedQuery implements PreparedQuery {
 
     private volatile @Nullable Double releasedAfterMillis;
 
-    private final QueryPlan plan;
+    private volatile QueryPlan plan;
+    private final Supplier<QueryPlan> partitionedPlan;
     private final TableSnapshot tables;
     private final PlanExecution execution;
 
@@ -51,6 +54,7 @@ final class DistributedQuery implements PreparedQuery {
         PinnedPlan pinned = planner.get();
         plan = pinned.plan();
         tables = pinned.tables();
+        partitionedPlan = pinned.partitionedPlan();
 
         this.services = services;
         monitor = new PlanMonitor(plan.analyzedPlan() != null);
@@ -107,7 +111,7 @@ final class DistributedQuery implements PreparedQuery {
     private void run(String queryId, ResultWriter writer) {
         try {
             if (plan.analyzedPlan() == null) {
-                execution.run(new SpoolTarget(plan, writer, services.memoryShortage()));
+                runWithFallback(current -> new SpoolTarget(current, writer, services.memoryShortage()));
             } else {
                 QueryPlan report = MetadataStatements.createTextPlan(analyzePlan());
                 new PlanExecution(report, tables, services, scope, new PlanMonitor(false))
@@ -126,9 +130,28 @@ final class DistributedQuery implements PreparedQuery {
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
     }
 
+    /** Runs the plan, or else one with partitioned joins if one of its images is too large. */
+    private void runWithFallback(Function<QueryPlan, ResultTarget> createTarget) {
+        try {
+            execution.run(createTarget.apply(plan));
+        } catch (ZaffreException failure) {
+            QueryPlan fallback = failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED && !execution.hasAcquiredImages()
+                    ? partitionedPlan.get()
+                    : plan;
+            if (fallback.equals(plan)) {
+                throw failure;
+            }
+            scope.countRetry();
+            monitor = new PlanMonitor(monitor.isTimed());
+            plan = fallback;
+            new PlanExecution(fallback.getExecutedPlan(), tables, services, scope, monitor)
+                    .run(createTarget.apply(fallback));
+        }
+    }
+
     /** Runs the plan without keeping its rows, and returns the text of EXPLAIN ANALYZE. */
     private String analyzePlan() {
-        execution.run(new DiscardingTarget());
+        runWithFallback(_ -> new DiscardingTarget());
         double elapsedMillis = toMillis(System.nanoTime() - submittedNanos);
         scope.await(scope.getReleases());
         QueryProgress progress = scope.await(monitor.fetchProgress());

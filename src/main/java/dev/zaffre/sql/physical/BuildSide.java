@@ -68,6 +68,11 @@ record BuildSide(
         return createImage(fragmenter, join, outputs, false);
     }
 
+    static boolean hasFewProbeRows(Fragmenter fragmenter, Join join) {
+        return join.left() instanceof Scan probe
+                && fragmenter.estimator.estimateRowCount(probe) <= MAX_REDUCING_ROW_COUNT;
+    }
+
     /** Returns the right side of {@code join}, reduced to the keys of the left if a few rows would probe a huge shared image. */
     private static Relation reduceWideTable(Fragmenter fragmenter, Join join, List<ColumnReference> outputs) {
         Estimator estimator = fragmenter.estimator;
@@ -77,7 +82,7 @@ record BuildSide(
                 || keys.isEmpty()
                 || keys.getFirst().nullSafe()
                 || table.filters().stream().anyMatch(Scalars::canFail)
-                || estimator.estimateRowCount(probe) > MAX_REDUCING_ROW_COUNT
+                || !hasFewProbeRows(fragmenter, join)
                 || table.table().rowCount()
                                 * outputs.stream()
                                         .mapToLong(estimator::estimateSize)

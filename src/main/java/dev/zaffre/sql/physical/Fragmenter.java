@@ -44,8 +44,17 @@ public final class Fragmenter {
     /** The most groups that one task merges. */
     private static final double MAX_GATHERED_GROUP_COUNT = 50_000;
 
-    /** The values of the planner's settings. */
-    public record Options(SortStrategy sortStrategy, int partitionedJoinRowCount) {}
+    /**
+     * The values of the planner's settings.
+     *
+     * @param avoidsBroadcasts whether every join that may have a large build side is partitioned, whatever its estimate
+     */
+    public record Options(
+            SortStrategy sortStrategy, int partitionedJoinRowCount, long maxImageSize, boolean avoidsBroadcasts) {
+        public Options avoidBroadcasts() {
+            return new Options(sortStrategy, partitionedJoinRowCount, maxImageSize, true);
+        }
+    }
 
     final ColumnRegistry columns;
     final Estimator estimator;
@@ -53,20 +62,26 @@ public final class Fragmenter {
     final PlanBuilder builder;
     final Options options;
 
-    /** Whether an aggregation, a window or a top-N reads all rows of the relation that is being planned, in any order. */
-    boolean hasReducingConsumer;
+    /** Whether the rows that are being planned reach the result without passing an aggregation, a window or a top-N. */
+    final boolean isStreamed;
 
     public Fragmenter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, Options options) {
-        this(columns, estimator, uniqueKeys, options, new PlanBuilder());
+        this(columns, estimator, uniqueKeys, options, new PlanBuilder(), true);
     }
 
     private Fragmenter(
-            ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, Options options, PlanBuilder builder) {
+            ColumnRegistry columns,
+            Estimator estimator,
+            UniqueKeys uniqueKeys,
+            Options options,
+            PlanBuilder builder,
+            boolean isStreamed) {
         this.columns = columns;
         this.estimator = estimator;
         this.uniqueKeys = uniqueKeys;
         this.options = options;
         this.builder = builder;
+        this.isStreamed = isStreamed;
     }
 
     /** Returns the plan that emits {@code outputs} of {@code root} under {@code names}. Call it once. */
@@ -83,7 +98,7 @@ public final class Fragmenter {
 
     /** Returns the separate plan of a query image. */
     QueryPlan createNestedPlan(Relation root, List<ColumnReference> outputs) {
-        return new Fragmenter(columns, estimator, uniqueKeys, options, builder.createNested())
+        return new Fragmenter(columns, estimator, uniqueKeys, options, builder.createNested(), true)
                 .createPlan(
                         root,
                         outputs,
@@ -94,13 +109,11 @@ public final class Fragmenter {
 
     /** Returns the rows of {@code relation} with the {@code required} columns, in any order. */
     RowStream plan(Relation relation, List<ColumnReference> required) {
-        boolean hadReducingConsumer = hasReducingConsumer;
-        hasReducingConsumer = relation instanceof Sort sort
-                ? !sort.order().isEmpty() && sort.getEnd() <= MAX_ROOT_ROW_COUNT
-                : hadReducingConsumer || relation instanceof Aggregate || relation instanceof Window;
-        RowStream rows = planNode(relation, required);
-        hasReducingConsumer = hadReducingConsumer;
-        return rows;
+        boolean streamsInput = relation instanceof Sort sort
+                ? sort.order().isEmpty() || sort.getEnd() > MAX_ROOT_ROW_COUNT
+                : isStreamed && !(relation instanceof Aggregate || relation instanceof Window);
+        return new Fragmenter(columns, estimator, uniqueKeys, options, builder, streamsInput)
+                .planNode(relation, required);
     }
 
     private RowStream planNode(Relation relation, List<ColumnReference> required) {

@@ -8,15 +8,9 @@ import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.JoinKey;
-import dev.zaffre.sql.logical.Relation;
-import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
-import dev.zaffre.sql.logical.Relation.Scan;
-import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.sql.optimizer.Estimator;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,47 +19,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Hash-partitions both sides of a join where one worker would take longer to build and broadcast a private image. */
+/** Hash-partitions both sides of a join. */
 record JoinPartitioner(Fragmenter fragmenter, Join join) {
-    private static final Set<JoinKind> KINDS = Set.of(
-            JoinKind.INNER, JoinKind.LEFT, JoinKind.RIGHT, JoinKind.FULL, JoinKind.SEMI, JoinKind.ANTI, JoinKind.MARK);
-
-    /** A worker exchanges about this many probe rows in the time in which a build row is indexed and broadcast. */
-    private static final double MAX_PROBE_ROWS_PER_WORKER = 2;
-
-    /** With more workers, the partition of the busiest key sets the time. */
-    private static final int MAX_USEFUL_WORKER_COUNT = 32;
-
-    private static final double MAX_ROWS_PER_KEY = 1_000;
-
-    /** The index alone of a larger table takes over 1.5 GB on every worker. */
-    private static final long MAX_SHARED_ROW_COUNT = 128_000_000;
-
-    /** A partitioned join emits nothing before its input ends and has no split order, so it suits no streamed result. */
-    boolean shouldPartition() {
-        Estimator estimator = fragmenter.estimator;
-        if (!fragmenter.hasReducingConsumer
-                || !KINDS.contains(join.kind())
-                || (join.right() instanceof Scan scan
-                        && estimator.shouldShareImage(scan)
-                        && scan.table().rowCount() <= MAX_SHARED_ROW_COUNT)) {
-            return false;
-        }
-        List<JoinKey> keys = JoinKey.list(join);
-        double buildRowCount = estimator.estimateRowCount(join.right());
-        double keyCount = keys.stream()
-                .mapToDouble(key -> estimator.estimateDistinctCount(key.right()))
-                .reduce(1, (a, b) -> a * b);
-        return !keys.isEmpty()
-                && buildRowCount >= fragmenter.options.partitionedJoinRowCount()
-                && buildRowCount <= MAX_ROWS_PER_KEY * keyCount
-                && !Relations.containsNode(join.right(), JoinPartitioner::hasUnknownSelectivity)
-                && estimator.estimateRowCount(join.left())
-                        <= MAX_PROBE_ROWS_PER_WORKER
-                                * buildRowCount
-                                * Math.min(MAX_USEFUL_WORKER_COUNT, estimator.getWorkerCount());
-    }
-
     /**
      * Returns the joined rows.
      *
@@ -109,11 +64,6 @@ record JoinPartitioner(Fragmenter fragmenter, Join join) {
                                 node, probePositions, buildPositions, step, preservesBuild),
                         outputs)
                 .withPartitionKeys(preservesBuild ? List.of() : keys);
-    }
-
-    /** Such a build side is often tiny, however large its estimate. */
-    private static boolean hasUnknownSelectivity(Relation node) {
-        return node instanceof Filter || (node instanceof Scan scan && !scan.hasOnlySimpleFilters());
     }
 
     /** The two sides share the positions of equal types, so that their rows need little padding. */

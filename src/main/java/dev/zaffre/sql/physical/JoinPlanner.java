@@ -62,9 +62,10 @@ final class JoinPlanner {
             default ->
                 onlyFilters ? JoinType.SEMI : JoinType.valueOf(join.kind().name());
         };
-        JoinPartitioner partitioner = new JoinPartitioner(fragmenter, join);
-        if (partitioner.shouldPartition()) {
-            return planPartitioned(partitioner, type);
+        BitSet buildIds =
+                Relations.intersect(Relations.findIds(concatenate(rightOutputs, join.conditions())), rightIds);
+        if (new JoinDistribution(fragmenter, join, fragmenter.columns.list(buildIds)).shouldPartition()) {
+            return planPartitioned(new JoinPartitioner(fragmenter, join), type);
         }
         BuildSide build = BuildSide.create(fragmenter, join, rightOutputs);
         if (type == JoinType.MATCHED_ROWS) {

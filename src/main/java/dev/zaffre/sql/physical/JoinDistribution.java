@@ -1,0 +1,104 @@
+package dev.zaffre.sql.physical;
+
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.optimizer.Estimator;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Chooses between broadcasting the build side of a join and partitioning both sides. Costs are elapsed times, in units of the
+ * time in which one worker exchanges a row.
+ *
+ * @param buildColumns the columns that the join reads from its right side
+ */
+record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> buildColumns) {
+    private static final Set<JoinKind> PARTITIONABLE_KINDS = Set.of(
+            JoinKind.INNER, JoinKind.LEFT, JoinKind.RIGHT, JoinKind.FULL, JoinKind.SEMI, JoinKind.ANTI, JoinKind.MARK);
+
+    /** One worker indexes the build rows, and sends them to the others. */
+    private static final double BROADCAST_COST_PER_ROW = 2;
+
+    /** With more workers, the partition of the busiest key sets the time. */
+    private static final int MAX_USEFUL_WORKER_COUNT = 32;
+
+    private static final double MAX_ROWS_PER_KEY = 1_000;
+
+    /** The index alone of a larger table takes over 1.5 GB on every worker. */
+    private static final long MAX_SHARED_ROW_COUNT = 128_000_000;
+
+    /** Partitioning delays the first rows of a streamed result and keeps it from resuming, so it must save this much more. */
+    private static final int STREAMED_ROW_COUNT_FACTOR = 50;
+
+    /** The image of a table may be this many times its estimated size. */
+    private static final int MAX_SIZE_ERROR_FACTOR = 4;
+
+    boolean shouldPartition() {
+        if (!PARTITIONABLE_KINDS.contains(join.kind()) || JoinKey.list(join).isEmpty()) {
+            return false;
+        }
+        Fragmenter.Options options = fragmenter.options;
+        if (join.right() instanceof Scan scan && fragmenter.estimator.shouldShareImage(scan)) {
+            double imageSize = estimateImageSize((double) scan.table().rowCount());
+            if (options.avoidsBroadcasts()
+                    ? MAX_SIZE_ERROR_FACTOR * imageSize > options.maxImageSize()
+                    : imageSize > options.maxImageSize() && !BuildSide.hasFewProbeRows(fragmenter, join)) {
+                return true;
+            }
+            return scan.table().rowCount() > MAX_SHARED_ROW_COUNT && isPartitioningFaster();
+        }
+        if (options.avoidsBroadcasts()) {
+            return Relations.containsNode(join.right(), this::mayHaveManyRows);
+        }
+        boolean isTooLarge =
+                hasReliableEstimate() && estimateImageSize(estimateBuildRowCount()) > options.maxImageSize();
+        return isTooLarge || isPartitioningFaster();
+    }
+
+    private boolean isPartitioningFaster() {
+        Estimator estimator = fragmenter.estimator;
+        double buildRowCount = estimateBuildRowCount();
+        double minRowCount = (double) fragmenter.options.partitionedJoinRowCount()
+                * (fragmenter.isStreamed ? STREAMED_ROW_COUNT_FACTOR : 1);
+        double keyCount = JoinKey.list(join).stream()
+                .mapToDouble(key -> estimator.estimateDistinctCount(key.right()))
+                .reduce(1, (a, b) -> a * b);
+        // Counting on one worker bounds the loss if the build side proves to be tiny.
+        int workerCount =
+                hasReliableEstimate() ? Math.clamp(estimator.getWorkerCount(), 1, MAX_USEFUL_WORKER_COUNT) : 1;
+        return buildRowCount >= minRowCount
+                && buildRowCount <= MAX_ROWS_PER_KEY * keyCount
+                && estimator.estimateRowCount(join.left()) / workerCount <= BROADCAST_COST_PER_ROW * buildRowCount;
+    }
+
+    private double estimateBuildRowCount() {
+        return fragmenter.estimator.estimateRowCount(join.right());
+    }
+
+    private double estimateImageSize(double rowCount) {
+        return rowCount
+                * (ImageSpec.INDEX_BYTES_PER_ROW
+                        + buildColumns.stream()
+                                .mapToInt(fragmenter.estimator::estimateSize)
+                                .sum());
+    }
+
+    /** A build side with another filter is often tiny, however large its estimate. */
+    private boolean hasReliableEstimate() {
+        return !Relations.containsNode(
+                join.right(),
+                node -> node instanceof Filter || (node instanceof Scan scan && !scan.hasOnlySimpleFilters()));
+    }
+
+    private boolean mayHaveManyRows(Relation node) {
+        return node instanceof Join
+                || (node instanceof Scan scan && scan.table().rowCount() > Fragmenter.MAX_ROOT_ROW_COUNT);
+    }
+}
