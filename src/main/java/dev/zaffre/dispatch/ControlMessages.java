@@ -59,7 +59,7 @@ public final class ControlMessages {
      */
     public static final RequestType<Start, Empty> START = new RequestType<>("control.start", Start.class, Empty.class);
 
-    /** Down the tree. The response names the workers that have not acknowledged the start. */
+    /** Down the tree. The response names the workers that have not acknowledged the start, or whose rows do not arrive. */
     public static final RequestType<StragglerSearch, WorkerIndexes> FIND_STRAGGLERS =
             new RequestType<>("control.find_stragglers", StragglerSearch.class, WorkerIndexes.class);
 
@@ -188,8 +188,12 @@ public final class ControlMessages {
 
     public record AttemptId(String attemptId) {}
 
-    /** The caller waits {@code timeoutNanos} for the response. */
-    public record StragglerSearch(String attemptId, long timeoutNanos) {}
+    /**
+     * The caller waits {@code timeoutNanos} for the response.
+     *
+     * @param checksStreams whether every worker has acknowledged the attempt, so that the rows of all scans should have arrived
+     */
+    public record StragglerSearch(String attemptId, long timeoutNanos, boolean checksStreams) {}
 
     public record WorkerIndexes(Set<Integer> indexes) {}
 

@@ -104,12 +104,12 @@ public final class DispatchTree {
         return halfAcknowledged;
     }
 
-    /** Returns the workers below that have not acknowledged the start, or a relay that is silent for {@code timeout}. */
-    public CompletableFuture<Set<Integer>> findStragglers(Duration timeout) {
-        StragglerSearch search = new StragglerSearch(start.attemptId(), timeout.toNanos());
+    /** Returns the stragglers below; a worker is also one if it is asked and does not respond within {@code timeout}. */
+    public CompletableFuture<Set<Integer>> findStragglers(Duration timeout, boolean checksStreams) {
+        StragglerSearch search = new StragglerSearch(start.attemptId(), timeout.toNanos(), checksStreams);
         return uniteWorkers(children.stream()
-                .filter(child -> !acknowledgedChildren.contains(child))
-                .map(child -> child.range().size() == 1
+                .filter(child -> checksStreams || !acknowledgedChildren.contains(child))
+                .map(child -> child.range().size() == 1 && !checksStreams
                         ? CompletableFuture.completedFuture(Set.of(child.workerIndex()))
                         : child.connection()
                                 .call(ControlMessages.FIND_STRAGGLERS, search, timeout)

@@ -10,7 +10,9 @@ import dev.zaffre.execution.TaskScheduler;
 import dev.zaffre.plan.PlanStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** The tasks of one query attempt on this node. Its memory is freed as soon as the last of them ends. */
 public final class LocalAttempt {
@@ -97,6 +99,13 @@ public final class LocalAttempt {
                                 .reduce(PlanStatistics.EMPTY, PlanStatistics::merge)
                         : PlanStatistics.EMPTY,
                 0);
+    }
+
+    /** Returns the workers of the scans and replays from which a group has received nothing. */
+    public Set<Integer> findMissingProducers() {
+        return assemblers.stream()
+                .flatMap(PipelineAssembler::findMissingProducers)
+                .collect(Collectors.toSet());
     }
 
     long countActiveTasks() {

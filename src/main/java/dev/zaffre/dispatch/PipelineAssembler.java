@@ -35,9 +35,11 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the chain of a task group into the operators of each of its tasks. */
@@ -116,6 +118,13 @@ final class PipelineAssembler {
         }
         factories.add(createOutputFactory(taskIndex, coverage));
         return meters.meterOperators(factories);
+    }
+
+    /** Returns the workers of the scans and replays from which the group has received nothing. */
+    Stream<Integer> findMissingProducers() {
+        return group.sourceWorkersByInput().entrySet().stream()
+                .filter(input -> exchanges.awaitsFirstMessage(group.firstTaskId(), input.getKey()))
+                .map(Map.Entry::getValue);
     }
 
     PlanStatistics getStatistics() {

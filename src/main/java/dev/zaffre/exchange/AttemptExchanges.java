@@ -56,6 +56,11 @@ public final class AttemptExchanges {
         return stream;
     }
 
+    /** Returns whether nothing has arrived for input {@code inputIndex} of the open task {@code taskId}. */
+    public boolean awaitsFirstMessage(int taskId, int inputIndex) {
+        return getInbox(taskId).awaitsFirstMessage(inputIndex);
+    }
+
     /** Drops what has arrived and what still arrives. */
     public synchronized void close() {
         isDrained = !closed && inputs.stream().allMatch(InboundStreams::hasEnded);

@@ -93,6 +93,12 @@ final class Inbox {
         return isReady(inputIndex) ? null : nextArrival;
     }
 
+    /** Returns whether the task is open and nothing has arrived for its input {@code inputIndex}. */
+    synchronized boolean awaitsFirstMessage(int inputIndex) {
+        Input input = inputs.get(inputIndex);
+        return !closed && (input == null || (input.nextSequence == 0 && input.deliveriesBySequence.isEmpty()));
+    }
+
     synchronized void close() {
         closed = true;
         for (Input input : inputs.values()) {

@@ -90,7 +90,7 @@ final class AttemptRegistry {
         return entry == null
                 ? CompletableFuture.failedFuture(new ZaffreException(
                         ErrorCode.WORKER_LOST, "Attempt " + search.attemptId() + " has not started"))
-                : entry.attempt().findStragglers(Duration.ofNanos(search.timeoutNanos() / 2));
+                : entry.attempt().findStragglers(Duration.ofNanos(search.timeoutNanos() / 2), search.checksStreams());
     }
 
     private CompletableFuture<Usage> collectUsage(String attemptId) {

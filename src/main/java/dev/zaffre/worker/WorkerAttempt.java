@@ -62,11 +62,14 @@ final class WorkerAttempt {
         return acknowledgement;
     }
 
-    /** Returns the workers, of this one and those below it, that have not acknowledged the start. */
-    CompletableFuture<Set<Integer>> findStragglers(Duration timeout) {
+    /** Returns the stragglers among this worker, those below it, and with {@code checksStreams} their producers. */
+    CompletableFuture<Set<Integer>> findStragglers(Duration timeout, boolean checksStreams) {
         return DispatchTree.uniteWorkers(List.of(
-                tree.thenCompose(children -> children.findStragglers(timeout)),
-                view.thenApply(members -> ownAcknowledgement.isDone() ? Set.of() : Set.of(members.getOwnIndex()))));
+                tree.thenCompose(children -> children.findStragglers(timeout, checksStreams)),
+                checksStreams
+                        ? tasks.thenCombine(view, WorkerAttempt::findUnreachableWorker)
+                        : view.thenApply(
+                                members -> ownAcknowledgement.isDone() ? Set.of() : Set.of(members.getOwnIndex()))));
     }
 
     void discardRetainedOutputs() {
@@ -115,6 +118,12 @@ final class WorkerAttempt {
             services.largePlans().reserveHeap(spec.length, releaseStart);
         }
         return AttemptSpec.decode(spec);
+    }
+
+    /** If the rows of several producers do not arrive, the cause is more likely this worker. */
+    private static Set<Integer> findUnreachableWorker(LocalAttempt attempt, WorkerView view) {
+        Set<Integer> producers = attempt.findMissingProducers();
+        return producers.size() > 1 ? Set.of(view.getOwnIndex()) : producers;
     }
 
     private DispatchTree forwardStart(byte[] spec, WorkerView view) {

@@ -103,6 +103,20 @@ class InboundStreamsTest {
     }
 
     @Test
+    void anInputAwaitsItsFirstMessageUntilOneArrivesOrTheAttemptEnds() {
+        FrameCursor cursor = exchanges.openInput(TASK_ID, 2, memory).openOne(0);
+        assertThat(exchanges.awaitsFirstMessage(TASK_ID, 0)).isTrue();
+        offer(exchanges.getInbox(TASK_ID), createFrame(0, 0, null));
+        assertThat(exchanges.awaitsFirstMessage(TASK_ID, 0)).isFalse();
+        assertThat(cursor.poll()).isNotNull();
+        cursor.releaseFrame();
+        assertThat(exchanges.awaitsFirstMessage(TASK_ID, 0)).isFalse();
+        assertThat(exchanges.awaitsFirstMessage(TASK_ID, 1)).isTrue();
+        exchanges.close();
+        assertThat(exchanges.awaitsFirstMessage(TASK_ID, 1)).isFalse();
+    }
+
+    @Test
     void aFrameThatArrivesAfterTheCloseIsNeitherHeldNorAccounted() {
         exchanges.openInput(TASK_ID, 1, memory);
         Inbox inbox = exchanges.getInbox(TASK_ID);

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -94,8 +95,12 @@ final class Attempt {
         return workerIndexes;
     }
 
-    DispatchTree getTree() {
-        return tree;
+    CompletableFuture<Void> whenHalfAcknowledged() {
+        return tree.whenHalfAcknowledged();
+    }
+
+    CompletableFuture<Set<Integer>> findStragglers(Duration timeout) {
+        return tree.findStragglers(timeout, acknowledgement.isDone());
     }
 
     /** Sends the workers their tasks, and returns a future that completes when all have acknowledged them. */

@@ -154,7 +154,7 @@ final class AttemptGroup implements AttemptRace.Cluster {
     public void findStragglers(Duration timeout) {
         var _ = DispatchTree.uniteWorkers(Stream.of(attempts.getFirst(), attempts.getLast())
                         .distinct()
-                        .map(attempt -> attempt.getTree().findStragglers(timeout))
+                        .map(attempt -> attempt.findStragglers(timeout))
                         .toList())
                 .thenAccept(workers -> events.add(new AttemptEvent.StragglersFound(workers)));
     }
@@ -188,9 +188,7 @@ final class AttemptGroup implements AttemptRace.Cluster {
                 startAttempt(placement, spec, isForced && random.nextBoolean() ? FORCED_DELAY : Runnable::run);
         monitor.setSource(primary::collectUsage);
         if (spec.retainsOutputs()) {
-            var _ = primary.getTree()
-                    .whenHalfAcknowledged()
-                    .thenRun(() -> events.add(new AttemptEvent.QuorumReached()));
+            var _ = primary.whenHalfAcknowledged().thenRun(() -> events.add(new AttemptEvent.QuorumReached()));
         }
         if (isForced) {
             int[] workerIndexes = primary.getWorkerIndexes().stream().toArray();

@@ -43,7 +43,7 @@ final class AttemptRace {
         /** Starts the next attempt, as a {@link dev.zaffre.dispatch.layout.BackupSpec} describes, if replicas allow it. */
         boolean tryStartBackup(Set<Integer> replacedWorkers, int shift);
 
-        /** Finds the workers that have not acknowledged an attempt. A relay is one if it takes {@code timeout} to respond. */
+        /** Finds the workers that delay an attempt. A worker that is asked is one if it takes {@code timeout} to respond. */
         void findStragglers(Duration timeout);
 
         /** Returns whether a new primary attempt can and may avoid the unresponsive workers. */
@@ -57,7 +57,7 @@ final class AttemptRace {
     private enum State {
         /** Next: AWAITING_DEADLINE. */
         AWAITING_QUORUM,
-        /** Next: FINDING_STRAGGLERS or AWAITING_COMMIT. */
+        /** Next: AWAITING_DEADLINE, FINDING_STRAGGLERS or AWAITING_COMMIT. */
         AWAITING_DEADLINE,
         /** Next: AWAITING_DEADLINE, with or without a new backup. */
         FINDING_STRAGGLERS,
@@ -108,11 +108,13 @@ final class AttemptRace {
     }
 
     void handleTimeout() {
-        if (mayStartBackup()) {
+        if (!mayStartBackup()) {
+            state = State.AWAITING_COMMIT;
+        } else if (requireNonNull(hedging).hasBudget()) {
             state = State.FINDING_STRAGGLERS;
             cluster.findStragglers(Duration.ofNanos(delayNanos));
         } else {
-            state = State.AWAITING_COMMIT;
+            awaitNextDeadline();
         }
     }
 
@@ -166,14 +168,18 @@ final class AttemptRace {
         HedgePolicy.Shape policy = requireNonNull(hedging);
         if (policy.hasBudget() && tryHedge(stragglers)) {
             policy.chargeHedge();
-        } else {
-            delayNanos += delayNanos / 2;
         }
-        deadlineNanos = clock.getAsLong() + (quorumNanos - startNanos) + 2 * delayNanos;
+        awaitNextDeadline();
+    }
+
+    /** Leaves a new backup the time of a whole attempt. */
+    private void awaitNextDeadline() {
+        delayNanos += delayNanos / 2;
+        deadlineNanos = clock.getAsLong() + (quorumNanos - startNanos) + delayNanos;
         state = State.AWAITING_DEADLINE;
     }
 
-    /** If every scan has ended, a consumer is late. Moving all of them also shows which worker has stalled since its scan. */
+    /** Without a new straggler, the rows of every scan have arrived, and some consumer is late. */
     private boolean tryHedge(Set<Integer> stragglers) {
         Set<Integer> replaced = replacedByAttempt.getLast();
         int newCount = Sets.difference(stragglers, replaced).size();

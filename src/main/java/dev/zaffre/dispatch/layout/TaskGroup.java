@@ -8,6 +8,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.storage.Split;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The tasks that run one chain of steps on one node. They have consecutive ids, which are unique in their attempt.
@@ -16,6 +17,7 @@ import java.util.List;
  * @param feedsRoot whether they run a fragment that the root fragment reads
  * @param firstReplayedTaskId the first of the primary attempt's tasks whose output they repeat, or {@link #NO_TASK}
  * @param splits what the tasks scan, from one shared queue
+ * @param sourceWorkersByInput the workers of the producers that read no streams themselves, by their first input index
  */
 public record TaskGroup(
         int fragmentId,
@@ -27,6 +29,7 @@ public record TaskGroup(
         int firstReplayedTaskId,
         AssignedSplits splits,
         Input input,
+        Map<Integer, Integer> sourceWorkersByInput,
         Route route) {
     public static final int NO_TASK = -1;
 

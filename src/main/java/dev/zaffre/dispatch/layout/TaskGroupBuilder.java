@@ -10,6 +10,7 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,7 +125,18 @@ final class TaskGroupBuilder {
                 replayedTaskId,
                 isScan ? inputs.selectSplits(fragment, primaryIndex) : AssignedSplits.NONE,
                 input,
+                findSourceWorkers(),
                 output == null ? Route.RESULT : output.toRoute(firstInputIndex, rangeBounds));
+    }
+
+    private Map<Integer, Integer> findSourceWorkers() {
+        Map<Integer, Integer> workersByInput = new HashMap<>();
+        for (TaskGroupBuilder producer : producers) {
+            if (producer.inputHop == null) {
+                workersByInput.put(producer.firstInputIndex, producer.workerIndex);
+            }
+        }
+        return workersByInput;
     }
 
     private PlanNode getRoot() {
