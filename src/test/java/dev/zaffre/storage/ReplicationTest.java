@@ -388,6 +388,23 @@ class ReplicationTest {
         assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
     }
 
+    @Test
+    void aChangeWithoutAQuorumIsRefusedAndChangesNothing() {
+        cluster.startNodes(3);
+        cluster.stopNode("worker-1");
+        cluster.stopNode("worker-2");
+
+        assertFails(
+                () -> cluster.changeTable(WRITER, new TableChange(Action.DROP, "t", null)),
+                ErrorCode.BUSY,
+                "no quorum");
+
+        cluster.startWorker("worker-1");
+        cluster.startWorker("worker-2");
+        changeTable(Action.ADD, "u", 1_000);
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
     private void restartWorker(String id) {
         cluster.startWorker(id);
         cluster.waitUntilCaughtUp(id);
