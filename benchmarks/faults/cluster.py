@@ -10,7 +10,8 @@ import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
-SUBNET = "10.77.0"
+# RFC 2544 reserves these addresses for benchmarks.
+SUBNET = "198.18.0"
 # Frames to this address are sent, and no interface receives them.
 UNUSED_MAC_ADDRESS = "02:00:00:00:00:ff"
 DISK_BYTES = 1 << 30
