@@ -26,6 +26,9 @@ SELECT id, (SELECT max(r) FROM (SELECT rank() OVER (ORDER BY i.n * regions.id) A
 SELECT * FROM (SELECT id, k, n, sum(id) OVER (PARTITION BY k) AS total FROM orders) AS totals WHERE k > 5 AND n > 0;
 WITH numbered AS (SELECT id, row_number() OVER (PARTITION BY flag) AS position FROM orders)
 SELECT count(*) FROM numbered a JOIN numbered b USING (id, position);
+SELECT sum(id * a), sum(id * b), count(DISTINCT c), max(d), sum(id * e)
+FROM (SELECT id, sum(n) OVER (PARTITION BY flag) AS a, count(*) OVER () AS b, max(note) OVER (PARTITION BY k > 3) AS c,
+             stddev(weight) OVER () AS d, rank() OVER (PARTITION BY k ORDER BY n) AS e FROM facts) AS totals;
 -- Top-N for each partition
 SELECT id, flag, row_number() OVER (PARTITION BY flag ORDER BY price DESC, id DESC) AS position FROM facts QUALIFY position <= 3;
 SELECT id FROM facts QUALIFY rank() OVER (PARTITION BY label ORDER BY note DESC NULLS LAST, n) < 3;
@@ -38,6 +41,9 @@ SELECT flag, k, median(weight), percentile_cont(0.9) WITHIN GROUP (ORDER BY n DE
        string_agg(label, ', ' ORDER BY id DESC) FILTER (WHERE n > 0), string_agg(DISTINCT label, '' ORDER BY label),
        min_by(id, n * 1000 + id), max_by(id, -id), count(*), count(DISTINCT n)
 FROM orders GROUP BY ROLLUP (flag, k);
+SELECT flag, label, median(n), quantile_cont(weight, 0.37), quantile_disc(k, 0.8), count(*), avg(price) FROM orders GROUP BY ROLLUP (flag, label);
+SELECT median(k), count(*) FROM nothing;
+SELECT flag, max_by(id, n * 10000 + id) FROM facts GROUP BY ROLLUP (flag);
 SELECT median(k), string_agg(note, ','), max_by(k, n) FROM nothing;
 SELECT k % 3 AS remainder, 1, corr(n, weight), covar_samp(n, price), covar_pop(id, n), regr_slope(n, id), regr_intercept(n, id) FROM facts GROUP BY ALL;
 SELECT k, flag FROM orders INTERSECT ALL SELECT k, flag FROM items EXCEPT ALL SELECT k, flag FROM regions;

@@ -76,6 +76,8 @@ class DifferentialTest {
             queries.add(new QueryGenerator(Hashing.combine(Hashing.combine(SEED, batchSize), index), TABLES)
                     .generateQuery());
         }
+        WindowGenerator windows = new WindowGenerator(new Choices(Hashing.combine(SEED, batchSize)), TABLES);
+        Stream.generate(windows::generateQuery).limit(QUERY_COUNT / 8).forEach(queries::add);
         List<String> lookupTables = RandomTables.LOOKUP_KEYS.entrySet().stream()
                 .map(entry -> entry.getKey() + ":" + entry.getValue())
                 .toList();

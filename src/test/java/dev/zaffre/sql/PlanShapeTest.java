@@ -371,6 +371,16 @@ class PlanShapeTest {
     }
 
     @Test
+    void totalsAndPercentilesOfLargeGroupsSortNoRows() {
+        assertThat(describeShape("SELECT amount / sum(amount) OVER () FROM sales"))
+                .startsWith("SOURCE: sales, LEFT, Project -> Gather");
+        assertThat(describeShape("SELECT median(amount) FROM sales GROUP BY store_id"))
+                .startsWith("SOURCE: sales, Partial -> Hash");
+        assertThat(describeShape("SELECT max_by(amount, sale_id) FROM sales"))
+                .startsWith("SOURCE: sales, RankFilter -> Gather");
+    }
+
+    @Test
     void windowsShareTheExchangeAndTheSortThatServeThem() {
         assertThat(Plans.describeShape("""
                 SELECT sum(amount) OVER (PARTITION BY store_id), rank() OVER (PARTITION BY store_id, channel ORDER BY amount),

@@ -57,7 +57,7 @@ interface FrameAccumulator {
         }
     }
 
-    /** SUM in 128 bits. A BIGINT sum cannot overflow, because its values and their count have at most 32 bits. */
+    /** SUM in 128 bits. A BIGINT sum cannot overflow, because it adds up to 2^30 values of 32 bits, or row counts. */
     record ExactSum(Type type) implements FrameAccumulator {
         @Override
         public void add(long state, Vector column, int row) {

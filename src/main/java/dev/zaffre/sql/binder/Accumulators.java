@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,40 @@ final class Accumulators {
                 : aggregateExpanded(input, keys, distinctArguments);
     }
 
+    /**
+     * Groups by {@code finerKeys}, applies {@code step}, and groups by {@code keys}. No aggregate may be DISTINCT.
+     *
+     * @param stepOutputs the columns that {@code step} computes; only the second aggregation reads them
+     * @param rowCount receives the size of each finer group, for {@code step}
+     */
+    Relation aggregateAround(
+            Relation input,
+            List<ColumnReference> finerKeys,
+            ColumnReference rowCount,
+            UnaryOperator<Relation> step,
+            Set<ColumnReference> stepOutputs,
+            List<ColumnReference> keys) {
+        Map<ColumnReference, Aggregation> inner = new LinkedHashMap<>();
+        Map<ColumnReference, Aggregation> outer = new LinkedHashMap<>();
+        inner.put(rowCount, new Aggregation(AggregateCall.Function.COUNT_ROWS, null));
+        results.forEach((accumulator, result) -> {
+            Aggregation aggregation = accumulator.aggregation();
+            outer.put(
+                    result,
+                    stepOutputs.contains(aggregation.argument())
+                            ? aggregation
+                            : addPartial(aggregation, result.type(), inner));
+        });
+        return new Aggregate(step.apply(new Aggregate(input, finerKeys, inner)), keys, outer);
+    }
+
+    /** Adds {@code aggregation} to {@code inner}, and returns the one that merges its results. */
+    private Aggregation addPartial(Aggregation aggregation, Type type, Map<ColumnReference, Aggregation> inner) {
+        ColumnReference partial = columns.create(type);
+        inner.put(partial, aggregation);
+        return new Aggregation(aggregation.function().getMergeFunction(), partial);
+    }
+
     /** Groups by the keys and the DISTINCT arguments, then by the keys. {@code rewriter} gives the aggregates over {@code input}. */
     private Relation aggregateTwice(
             Relation input, List<ColumnReference> keys, Function<Accumulator, Aggregation> rewriter) {
@@ -71,9 +106,7 @@ final class Accumulators {
                 innerKeys.add(requireNonNull(aggregation.argument()));
                 outer.put(result, aggregation);
             } else {
-                ColumnReference partial = columns.create(result.type());
-                inner.put(partial, aggregation);
-                outer.put(result, new Aggregation(aggregation.function().getMergeFunction(), partial));
+                outer.put(result, addPartial(aggregation, result.type(), inner));
             }
         });
         return new Aggregate(new Aggregate(input, List.copyOf(innerKeys), inner), keys, outer);

@@ -64,23 +64,35 @@ final class AggregateBinder {
             groupKeys = concatenate(
                     keys.stream().filter(key -> !key.equals(groupingSetIndex)).toList(), List.of(groupingSetIndex));
         }
-        OrderedAggregates orderedAggregates = new OrderedAggregates(columns, groupKeys, accumulators);
+        List<AggregateCall> calls = node.getAggCallList();
+        OrderedAggregates orderedAggregates = new OrderedAggregates(
+                columns,
+                groupKeys,
+                accumulators,
+                calls.stream().map(function -> getOperation(function).name()).toList(),
+                calls.stream().anyMatch(AggregateBinder::isDistinct));
         List<Expression> results = new ArrayList<>();
-        for (AggregateCall function : node.getAggCallList()) {
-            Operation.Aggregate operation =
-                    (Operation.Aggregate) requireNonNull(Operation.find(function.getAggregation()));
+        for (AggregateCall function : calls) {
+            Operation.Aggregate operation = getOperation(function);
             results.add(context.locateErrors(
                     operation.lineNumber(), () -> bindFunction(operation, function, orderedAggregates)));
         }
         Relation rows = Relations.extend(input.relation(), arguments);
-        rows = orderedAggregates.addWindows(
+        Relation groups = orderedAggregates.aggregate(
                 hasGroupingSets() ? expandGroupingSets(rows, groupKeys, orderedAggregates.listInputs()) : rows);
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> values = results.stream()
                 .map(result -> columns.assign(result, assignments))
                 .toList();
-        return new BoundRelation(
-                Relations.extend(accumulators.aggregate(rows, groupKeys), assignments), concatenate(keys, values));
+        return new BoundRelation(Relations.extend(groups, assignments), concatenate(keys, values));
+    }
+
+    private static Operation.Aggregate getOperation(AggregateCall function) {
+        return (Operation.Aggregate) requireNonNull(Operation.find(function.getAggregation()));
+    }
+
+    private static boolean isDistinct(AggregateCall function) {
+        return function.isDistinct() || getOperation(function).name().endsWith("_distinct");
     }
 
     private boolean isTag(int fieldIndex) {
@@ -117,7 +129,7 @@ final class AggregateBinder {
             return accumulators.add(COUNT_ROWS, null, false, Type.BIGINT);
         }
         boolean countsDistinct = name.endsWith("_distinct");
-        boolean isDistinct = function.isDistinct() || countsDistinct;
+        boolean isDistinct = isDistinct(function);
         AggregateFunctions.Primitives primitives = (primitive, value, type) -> accumulators.add(
                 primitive,
                 columns.assign(applyFilter.apply(value), arguments),

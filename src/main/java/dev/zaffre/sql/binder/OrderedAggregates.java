@@ -5,6 +5,7 @@ import static dev.zaffre.sql.binder.Arithmetic.decrement;
 import static dev.zaffre.sql.binder.Arithmetic.multiply;
 import static dev.zaffre.sql.binder.Arithmetic.subtract;
 import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.and;
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.choose;
@@ -14,6 +15,7 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
@@ -24,6 +26,7 @@ import dev.zaffre.plan.WindowCall;
 import dev.zaffre.plan.WindowFrame;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Types;
@@ -35,16 +38,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The aggregates of one aggregation that read each group in an order. Windows over the groups mark the rows that decide the
  * result, and an ordinary aggregate collects those, so a group may be larger than the memory.
  */
 final class OrderedAggregates {
-    static final Set<String> NAMES = Set.of(
-            "median percentile_cont percentile_disc quantile_cont quantile_disc approx_percentile mode string_agg listagg min_by max_by"
-                    .split(" "));
+    private static final Set<String> PERCENTILES = Set.of(
+            "median", "percentile_cont", "percentile_disc", "quantile_cont", "quantile_disc", "approx_percentile");
+    private static final Set<String> EXTREMES = Set.of("min_by", "max_by");
+
+    static final Set<String> NAMES =
+            Set.copyOf(Sets.union(Sets.union(PERCENTILES, EXTREMES), Set.of("mode", "string_agg", "listagg")));
 
     private final ColumnRegistry columns;
     private final List<ColumnReference> groupKeys;
@@ -57,7 +65,26 @@ final class OrderedAggregates {
     private final WindowBuilder groupWindows;
     private final Map<ColumnReference, Expression> selectedValues = new LinkedHashMap<>();
 
-    OrderedAggregates(ColumnRegistry columns, List<ColumnReference> groupKeys, Accumulators accumulators) {
+    /** The conditions under which {@link #selectValue} reads a row. */
+    private final Set<Expression> selections = new LinkedHashSet<>();
+
+    private final boolean hasOnlyExtremes;
+
+    /** If present, the windows read distinct values instead of rows, and this column has the row count of each. */
+    private final @Nullable ColumnReference frequency;
+
+    /** {@code names} are those of all aggregates of the aggregation. */
+    OrderedAggregates(
+            ColumnRegistry columns,
+            List<ColumnReference> groupKeys,
+            Accumulators accumulators,
+            List<String> names,
+            boolean hasDistinct) {
+        hasOnlyExtremes = EXTREMES.containsAll(names);
+        Set<String> orderedNames = Sets.intersection(NAMES, Set.copyOf(names));
+        frequency = !hasDistinct && !orderedNames.isEmpty() && PERCENTILES.containsAll(orderedNames)
+                ? columns.create(Type.BIGINT)
+                : null;
         this.columns = columns;
         this.groupKeys = groupKeys;
         this.accumulators = accumulators;
@@ -104,7 +131,7 @@ final class OrderedAggregates {
         };
     }
 
-    /** Returns the columns that these and the other aggregates read from the input of {@link #addWindows}. */
+    /** Returns the columns that these and the other aggregates read from the input of {@link #aggregate}. */
     List<ColumnReference> listInputs() {
         return Stream.concat(accumulators.listArguments().stream(), inputs.stream())
                 .filter(column -> !selectedValues.containsKey(column))
@@ -112,8 +139,22 @@ final class OrderedAggregates {
                 .toList();
     }
 
-    Relation addWindows(Relation rows) {
-        return Relations.extend(groupWindows.build(valueWindows.build(rows, null), null), selectedValues);
+    /** Returns the groups of {@code rows} with the results of all accumulators. */
+    Relation aggregate(Relation rows) {
+        if (frequency == null) {
+            return accumulators.aggregate(addWindows(rows), groupKeys);
+        }
+        List<ColumnReference> valueKeys =
+                concatenate(groupKeys, inputs).stream().distinct().toList();
+        return accumulators.aggregateAround(
+                rows, valueKeys, frequency, this::addWindows, selectedValues.keySet(), groupKeys);
+    }
+
+    private Relation addWindows(Relation rows) {
+        Relation numbered = groupWindows.build(valueWindows.build(rows, null), null);
+        // The filter lets the planner drop most rows before the sort.
+        boolean readsOneRow = hasOnlyExtremes && selections.size() == 1;
+        return Relations.extend(readsOneRow ? new Filter(numbered, List.copyOf(selections)) : numbered, selectedValues);
     }
 
     private Expression bindPercentile(OrderKey order, Expression fraction, boolean interpolates) {
@@ -122,35 +163,47 @@ final class OrderedAggregates {
             throw createInvalidError("The fraction of a percentile must be a constant from 0 to 1");
         }
         WindowBuilder.Keys keys = new WindowBuilder.Keys(groupKeys, List.of(order));
-        Expression rowNumber = groupWindows.addRowNumber(keys);
-        Expression count = groupWindows.addCall(keys, countValues(order.column()));
+        ColumnReference weight = groupWindows.addArgument(
+                choose(test(ScalarFunction.IS_NOT_NULL, order.column()), frequency == null ? toLiteral(1) : frequency));
+        Function<WindowFrame, Expression> sumWeights = frame ->
+                groupWindows.addCall(keys, new WindowCall(WindowCall.Function.SUM, weight, frame, 0, Type.BIGINT));
+        Expression count = sumWeights.apply(WindowFrame.PARTITION);
+        Expression endIndex =
+                sumWeights.apply(new WindowFrame(WindowFrame.Bound.UNBOUNDED, WindowFrame.Bound.ofRowOffset(0)));
+        UnaryOperator<Expression> containsIndex = index -> and(List.of(
+                Operators.bind("<=", List.of(subtract(endIndex, weight), index)),
+                Operators.bind("<", List.of(index, endIndex))));
         if (!interpolates) {
             Expression position = Functions.bind(
                     "greatest", List.of(Functions.bind("ceil", List.of(multiply(fraction, count))), toLiteral(1)));
-            return choose(test(ScalarFunction.IS_NOT_NULL, fraction), selectValue(order.column(), rowNumber, position));
+            return choose(
+                    test(ScalarFunction.IS_NOT_NULL, fraction),
+                    selectValue(order.column(), containsIndex.apply(decrement(position))));
         }
         Expression value = Coercions.coerce(order.column(), Type.DOUBLE);
-        Expression rowIndex = decrement(rowNumber);
         Expression exactIndex = multiply(fraction, decrement(count));
         Expression lowerIndex = Functions.bind("floor", List.of(exactIndex));
-        Expression lower = selectValue(value, rowIndex, lowerIndex);
-        Expression upper = selectValue(value, rowIndex, Functions.bind("ceil", List.of(exactIndex)));
-        Expression weight = selectValue(subtract(exactIndex, lowerIndex), rowIndex, lowerIndex);
+        Expression lower = selectValue(value, containsIndex.apply(lowerIndex));
+        Expression upper = selectValue(value, containsIndex.apply(Functions.bind("ceil", List.of(exactIndex))));
+        Expression upperShare = selectValue(subtract(exactIndex, lowerIndex), containsIndex.apply(lowerIndex));
         return choose(
-                test(ScalarFunction.EQUAL, lower, upper), lower, add(lower, multiply(weight, subtract(upper, lower))));
+                test(ScalarFunction.EQUAL, lower, upper),
+                lower,
+                add(lower, multiply(upperShare, subtract(upper, lower))));
     }
 
     private Expression bindMode(OrderKey order) {
-        ColumnReference frequency =
+        ColumnReference count =
                 valueWindows.addCall(partitionByValue(order.column(), List.of()), countValues(order.column()));
-        return selectFirst(new OrderKey(frequency, true, false), order);
+        return selectFirst(new OrderKey(count, true, false), order);
     }
 
     /** Returns the first {@code value} among the rows with the first {@code key} that is not NULL. */
     private Expression selectFirst(OrderKey key, OrderKey value) {
         Expression rowNumber = groupWindows.addRowNumber(new WindowBuilder.Keys(groupKeys, List.of(key, value)));
         return selectValue(
-                choose(test(ScalarFunction.IS_NOT_NULL, key.column()), value.column()), rowNumber, toLiteral(1));
+                choose(test(ScalarFunction.IS_NOT_NULL, key.column()), value.column()),
+                test(ScalarFunction.EQUAL, rowNumber, toLiteral(1)));
     }
 
     private Expression bindConcatenation(
@@ -196,9 +249,10 @@ final class OrderedAggregates {
         return new WindowCall(WindowCall.Function.COUNT, value, WindowFrame.PARTITION, 0, Type.BIGINT);
     }
 
-    /** Returns the {@code value} of the group's row whose {@code position} is {@code selectedPosition}. */
-    private Expression selectValue(Expression value, Expression position, Expression selectedPosition) {
-        return collectValue(choose(Operators.bind("=", List.of(position, selectedPosition)), value));
+    /** Returns the {@code value} of the group's only row for which {@code condition} is true. */
+    private Expression selectValue(Expression value, Expression condition) {
+        selections.add(condition);
+        return collectValue(choose(condition, value));
     }
 
     /** Returns the aggregate of a {@code value} that is NULL in all rows of a group but at most one. */

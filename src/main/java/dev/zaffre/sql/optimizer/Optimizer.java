@@ -20,6 +20,7 @@ public final class Optimizer {
         Relation separated = new SeparateDistincts(estimator).rewrite(deferred);
         Relation bounded = new ClusteredScans(columns, estimator).rewrite(separated);
         Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
-        return new ReversedExistenceJoins(estimator).rewrite(grouped);
+        Relation reversed = new ReversedExistenceJoins(estimator).rewrite(grouped);
+        return new PartitionTotals(columns, estimator).rewrite(reversed);
     }
 }
