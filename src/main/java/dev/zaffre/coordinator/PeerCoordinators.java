@@ -52,7 +52,7 @@ final class PeerCoordinators {
             PreparedQuery query = engine.prepare(statement, owner);
             if (query.getPlan().getExecutedPlan().requiresWorkers() && mayOnlyPeersHaveWorkers()) {
                 query.cancel();
-                throw new ZaffreException(ErrorCode.BUSY, "No worker has joined this coordinator; try another one");
+                throw new ZaffreException(ErrorCode.BUSY, "No worker responds to this coordinator; try another one");
             }
             return query;
         };

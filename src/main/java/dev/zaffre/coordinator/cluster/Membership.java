@@ -59,8 +59,9 @@ public final class Membership {
         return List.copyOf(sessionsById.values());
     }
 
+    /** Returns whether any worker is connected and not suspected. */
     public boolean hasWorkers() {
-        return !sessionsById.isEmpty();
+        return !sessionsById.values().stream().allMatch(WorkerSession::isLost);
     }
 
     /** Returns the healthy workers, or all if none is. */
