@@ -176,10 +176,11 @@ public final class CatalogClient {
         }
     }
 
-    void handleNewGroup(boolean isNewHistory) {
-        if (isNewHistory) {
-            leases.invalidateLease();
-        }
+    void invalidateLease() {
+        leases.invalidateLease();
+    }
+
+    void handleNewGroup() {
         log.restartUpdates();
     }
 

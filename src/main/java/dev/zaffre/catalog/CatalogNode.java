@@ -207,6 +207,11 @@ public final class CatalogNode {
         boolean hasKeptDisk =
                 previousId != null && previousId.clusterId() == next.id().clusterId();
         VoterLog log = hasKeptDisk || next.voters().contains(self) ? VoterLog.createEmpty(next) : null;
+        // The lease of another history must end before any thread can see the new group.
+        if (client != null
+                && (previousId == null || previousId.historyId() != next.id().historyId())) {
+            client.invalidateLease();
+        }
         enterGroup(next, log);
         recipientIds.forEach(id -> sendMessage(id, new GroupUpdate(next)));
         try {
@@ -218,8 +223,7 @@ public final class CatalogNode {
         ensureVoterRunning();
         contactCoordinators();
         if (client != null) {
-            client.handleNewGroup(
-                    previousId == null || previousId.historyId() != next.id().historyId());
+            client.handleNewGroup();
         }
     }
 

@@ -65,7 +65,7 @@ final class CoordinatorCatalog implements AutoCloseable {
 
     /** Returns whether the current tables include every change that has been confirmed. */
     boolean hasLease() {
-        return client.hasLease() && !founder.isClusterUnknown();
+        return !founder.isClusterUnknown() && client.hasLease();
     }
 
     /** Throws BUSY unless {@link #hasLease}. */
