@@ -99,3 +99,34 @@ up to a hit rate of 20% would be faster on one host, but one busy key could then
 
 Against DuckDB on the same six cores, in two runs of `compare.py`, A2 ran at 2.7 and 2.1 times its speed, `string_key` at 1.1
 and 1.0, and `distinct_by_store` at 1.2 and 1.1. `two_distincts` ran at 0.7 before its new plan and 1.1 with it.
+
+## Third round: packed words
+
+Problem: with a scan of 2 to 3 ns a row, aggregation led the profile. A row of 20,000 groups took eight passes and three random
+accesses, a sum of wide decimals left the fast path, and a large table missed the cache twice for each row.
+
+Change: `PackedTable`. Integer and dictionary keys are bit fields of one word. Counts, sums and NULL counts are bit fields of
+further words, sized by the observed ranges; a negative addend gets a base, and a 128-bit one is packed if it fits. Each total
+has a carry bit, and the rare carries go to a map, so sums are exact. A batch that does not fit makes a partial aggregation
+emit its table and choose another format, and a final one move its groups to a `GroupTable`. The arrays of pending totals are gone.
+
+`OperatorBenchmark`, median ns a row, one run of each build at the same time on two cores each of a shared machine:
+
+| shape | before | after |
+| --- | --- | --- |
+| `sums-20k`: two dictionary keys, two sums | 4.6 | 2.2 |
+| `sums-40`: a sum of a wide, signed decimal | 5.4 | 3.4 |
+| `group-40` | 2.2 | 1.4 |
+| `sums-1000`: a small integer key | 1.6 | 1.3 |
+| `sums-skewed-small`: 40,000 rows, 17,000 groups | 24.6 | 8.0 |
+| `group-skewed`: 15M rows, 4.3M groups | 39.7 | 27.3 |
+| `sums-merge`: a final aggregation to 3M groups | 47.1 | 27.1 |
+| `group-unique-partial` | 5.4 | 6.5 |
+| `sums-40-tiny`: a whole task of 100 rows, in µs | 9.4 | 6.5 |
+
+| step | by itself | kept |
+| --- | --- | --- |
+| Hashing every integer key | `sums-1000` 2.0 to 4.4, from mispredicted collisions | no: an integer of a small range indexes an array |
+| A loop that probes until it finds the key, after a pass that loads each first slot | It took as long as that pass, because a miss on the next cache line overlaps nothing | no |
+| Branch-free rounds that probe one slot of every unresolved row | Probing fell from 33% to 26% of `group-skewed`'s profile, and loading the slots leads with 48% | yes |
+| A packed table grows from a hit rate of 10% | 25M rows of 3M uniform keys emit 3.0M rows instead of 22.4M | yes |

@@ -58,3 +58,10 @@ for each digit, are the next things to try.
 
 The first repetition of a process takes 320 to 1,000 ns a row. The first touch of fresh memory cost 4 to 5 ns a byte on
 this virtual machine, even with huge pages, so it matters that the pool retains freed blocks.
+
+## Page faults
+
+A spilling export spent about a quarter of its CPU in the kernel. The pool retained at most half of its limit, and evicted its
+largest blocks first, which are the pages of rows. It now retains up to its limit and evicts the oldest block, outside its lock.
+Worker CPU for 19.8M rows, the last three runs on each of two clusters: 13.0, 12.5, 11.8 and 10.6, 11.3, 10.9 s before; 12.5, 11.5,
+11.3 and 10.1, 10.6, 10.7 s after. The gain is near the noise of the shared machine.

@@ -264,7 +264,7 @@ public final class MemoryArbiter {
     }
 
     /**
-     * Expects a query to need what the others of its application have needed. The result is at most half of a limit, so that a
+     * Expects a query to need what the others of its application have needed. The result is at most a quarter of a limit, so that a
      * few idle queries cannot keep an attempt with many tasks out.
      */
     private long computeMinimumBytes(Workload workload, QueryGroup application, int queryTaskCount) {
@@ -273,7 +273,7 @@ public final class MemoryArbiter {
                         application.peakQueryBytes,
                         queryTaskCount * MIN_BYTES_PER_TASK,
                         queryTaskCount * MAX_BYTES_PER_TASK),
-                Math.min(pool.getLimit(), workload.memoryLimit()) / 2);
+                Math.min(pool.getLimit(), workload.memoryLimit()) / 4);
     }
 
     private String describePoolLimit() {

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * A budget of off-heap memory. Freed blocks are retained for reuse, because a page fault costs more than the work that
@@ -72,7 +72,7 @@ public final class MemoryPool {
     }
 
     /** Returns every retained block to the system. */
-    public synchronized void trim() {
+    public void trim() {
         trimTo(0);
     }
 
@@ -103,14 +103,14 @@ public final class MemoryPool {
             if (retainedBlocksBySize.containsKey(blockSize)) {
                 return takeRetained(blockSize);
             }
-            trimTo(limit - usedBytes.get());
         }
+        trimTo(limit - usedBytes.get());
         return SystemAllocator.allocate(blockSize);
     }
 
     void freeBlock(long address, long blockSize) {
         synchronized (this) {
-            if (retainedBytes + blockSize <= Math.min(limit / 2, limit - usedBytes.get())) {
+            if (retainedBytes + blockSize <= limit - usedBytes.get()) {
                 retainedBytes += blockSize;
                 retainedBlocksBySize
                         .computeIfAbsent(blockSize, _ -> new ArrayDeque<>())
@@ -122,11 +122,9 @@ public final class MemoryPool {
         SystemAllocator.free(address, blockSize);
     }
 
-    @GuardedBy("this")
     private void trimTo(long maxRetainedBytes) {
-        while (retainedBytes > Math.max(0, maxRetainedBytes)) {
-            long blockSize = retainedBlocksBySize.lastKey();
-            SystemAllocator.free(takeRetained(blockSize), blockSize);
+        while (getRetainedBytes() > Math.max(0, maxRetainedBytes)) {
+            var _ = tryFreeOldestBlock(_ -> true);
         }
     }
 
@@ -156,10 +154,11 @@ public final class MemoryPool {
         }
     }
 
-    /** Frees without the lock, because unmapping gigabytes would stall every allocation. */
     private void freeExpiredBlocks() {
-        for (RetainedBlock block = pollExpiredBlock(); block != null; block = pollExpiredBlock()) {
-            SystemAllocator.free(block.address(), block.size());
+        long now = System.nanoTime();
+        boolean hasFreedBlock = true;
+        while (hasFreedBlock) {
+            hasFreedBlock = tryFreeOldestBlock(block -> now - block.expiryNanos() >= 0);
         }
         synchronized (this) {
             isExpiryScheduled = false;
@@ -167,13 +166,20 @@ public final class MemoryPool {
         }
     }
 
-    private synchronized @Nullable RetainedBlock pollExpiredBlock() {
-        long now = System.nanoTime();
-        for (ArrayDeque<RetainedBlock> blocks : retainedBlocksBySize.values()) {
-            if (now - blocks.getLast().expiryNanos() >= 0) {
-                return removeRetained(blocks.getLast().size(), ArrayDeque::removeLast);
+    /** Frees without the lock, because unmapping a large block would stall every allocation. */
+    private boolean tryFreeOldestBlock(Predicate<RetainedBlock> condition) {
+        RetainedBlock oldest = null;
+        synchronized (this) {
+            for (ArrayDeque<RetainedBlock> blocks : retainedBlocksBySize.values()) {
+                RetainedBlock block = blocks.getLast();
+                oldest = oldest == null || block.expiryNanos() - oldest.expiryNanos() < 0 ? block : oldest;
             }
+            if (oldest == null || !condition.test(oldest)) {
+                return false;
+            }
+            removeRetained(oldest.size(), ArrayDeque::removeLast);
         }
-        return null;
+        SystemAllocator.free(oldest.address(), oldest.size());
+        return true;
     }
 }

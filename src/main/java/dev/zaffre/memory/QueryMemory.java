@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The memory of one query on one node, and its reservation with the node's {@link MemoryArbiter}. Thread-safe. */
 public final class QueryMemory implements AutoCloseable {
-    /** A reservation exceeds the used bytes by about this much, so that it seldom changes. */
+    /** A reservation exceeds the used bytes by up to about this much, so that it seldom changes. */
     private static final long RESERVATION_MARGIN = 256 << 10;
 
     /** A query is cheap to restart for this many ticks of the arbiter, and for some more for each tick that it was paused. */
@@ -99,7 +99,8 @@ public final class QueryMemory implements AutoCloseable {
     }
 
     long getNeededBytes() {
-        return Math.max(minimumBytes, context.getUsedBytes() + RESERVATION_MARGIN);
+        long usedBytes = context.getUsedBytes();
+        return Math.max(minimumBytes, usedBytes + Math.min(usedBytes, RESERVATION_MARGIN));
     }
 
     MemoryArbiter getArbiter() {

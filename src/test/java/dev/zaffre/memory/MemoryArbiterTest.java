@@ -115,11 +115,11 @@ class MemoryArbiterTest {
 
     @Test
     void queriesWithIdleConsumersKeepNoOneOut() {
-        for (int index = 0; index < 200; index++) {
+        for (int index = 0; index < 2_000; index++) {
             arbiter.checkAdmission(ANALYST, 8);
             arbiter.openQuery(ANALYST, 8).releaseMinimum();
         }
-        assertThat(arbiter.getTaskCount()).isEqualTo(1_600);
+        assertThat(arbiter.getTaskCount()).isEqualTo(16_000);
     }
 
     @Property(tries = 20, seed = "1")

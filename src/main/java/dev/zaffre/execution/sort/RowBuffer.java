@@ -7,6 +7,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.rows.RowPages;
 import dev.zaffre.execution.rows.RowPrefetcher;
+import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
@@ -29,8 +30,8 @@ final class RowBuffer implements AutoCloseable {
     private final List<RowColumn> columns = new ArrayList<>();
     private final int bitmapSize;
     private final int fixedSize;
-    private final long[] blockRows = new long[BLOCK_ROW_COUNT];
-    private final long[] blockSizes = new long[BLOCK_ROW_COUNT];
+    private long[] blockRows = {};
+    private long[] blockSizes = {};
     private final List<Buffer> addressChunks = new ArrayList<>();
     private final RowPrefetcher prefetcher = new RowPrefetcher();
     private int rowCount;
@@ -135,6 +136,9 @@ final class RowBuffer implements AutoCloseable {
 
     private void appendBlock(Batch block, Batch inlineBlock, int[] inlineOffsets) {
         int count = block.rowCount();
+        int maxBlockRowCount = Math.min(BLOCK_ROW_COUNT, rowCount + count);
+        blockRows = ScratchArrays.ensureLength(blockRows, maxBlockRowCount);
+        blockSizes = ScratchArrays.ensureLength(blockSizes, count);
         Buffer[] inlineStrings = new Buffer[inlineBlock.columns().size()];
         Arrays.fill(blockSizes, 0, count, fixedSize);
         for (int index = 0; index < inlineStrings.length; index++) {
