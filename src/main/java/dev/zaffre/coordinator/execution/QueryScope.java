@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The cancellation and the counters that all attempts of one query share. Its virtual thread waits only through it. */
+/** The cancellation and the counters that all attempts of one query share. Its thread waits only through it. */
 final class QueryScope {
     private final QueryOwner owner;
     private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
