@@ -17,7 +17,7 @@ FROM orders WINDOW w AS (PARTITION BY flag ORDER BY id ROWS BETWEEN 5 PRECEDING 
 SELECT id, sum(k) OVER (w RANGE BETWEEN 10 PRECEDING AND 3 PRECEDING), max(label) OVER (w RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING),
        count(*) OVER (ORDER BY weight DESC RANGE BETWEEN 1.5 PRECEDING AND 0.25 FOLLOWING),
        sum(n) OVER (ORDER BY sold_on RANGE BETWEEN INTERVAL '2 days' PRECEDING AND CURRENT ROW)
-FROM orders WINDOW w AS (PARTITION BY flag ORDER BY n);
+FROM orders WINDOW w AS (PARTITION BY flag ORDER BY n + k);
 -- Windows of groups, joins and subqueries
 SELECT flag, k, sum(sum(price)) OVER (PARTITION BY flag ORDER BY k), rank() OVER (PARTITION BY grouping(flag, k) ORDER BY count(*) DESC)
 FROM orders GROUP BY ROLLUP (flag, k);
@@ -35,6 +35,9 @@ SELECT id FROM facts QUALIFY rank() OVER (PARTITION BY label ORDER BY note DESC 
 SELECT id FROM facts QUALIFY dense_rank() OVER (ORDER BY n, k) = 5;
 SELECT k, count(*) FROM items JOIN regions USING (k) GROUP BY k HAVING k <> 1 QUALIFY rank() OVER (ORDER BY sum(items.id), k) > (SELECT count(*) FROM singleton);
 SELECT id, count(*) OVER () FROM (SELECT * FROM items QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) = 1) AS firsts;
+SELECT k, count(*) OVER () FROM (SELECT k FROM items GROUP BY k QUALIFY rank() OVER (ORDER BY k) < 4) AS firsts;
+SELECT k FROM items GROUP BY k QUALIFY rank() OVER (ORDER BY k) < 4 ORDER BY k;
+SELECT id, count(DISTINCT nullif(k % 4, 0)) OVER (PARTITION BY label), count(DISTINCT note) FILTER (WHERE flag) OVER () FROM items;
 SELECT DISTINCT ON (flag, label) label, flag, id FROM facts ORDER BY 1, flag DESC, sold_at DESC, id;
 -- Aggregates that sort their groups
 SELECT flag, k, median(weight), percentile_cont(0.9) WITHIN GROUP (ORDER BY n DESC), percentile_disc(0.25) WITHIN GROUP (ORDER BY note),

@@ -90,6 +90,7 @@ SELECT x, y FROM pairs WHERE (x, y) NOT IN (SELECT k, v / 10 FROM numbers)
 SELECT k, rank() OVER w, percent_rank() OVER w * 3 > 1, ntile(3) OVER (ORDER BY k), sum(k) OVER w FROM numbers WINDOW w AS (ORDER BY v DESC)
 SELECT k, lag(v, 1, -1) OVER w, lead(v, 9) OVER w, nth_value(k, 2) OVER w FROM numbers WINDOW p AS (), w AS (p ORDER BY k) ORDER BY rank() OVER w
 SELECT k, row_number() OVER () FROM (SELECT k FROM numbers ORDER BY k DESC) t
+SELECT k, sum(k) OVER (ORDER BY v + (SELECT count(*) FROM pairs WHERE x < k) RANGE 9 PRECEDING) FROM numbers
 SELECT DISTINCT count(*) OVER (PARTITION BY v) FROM numbers
 SELECT row_number() OVER (), count(*) OVER (ORDER BY 1)
 SELECT sum(rows) OVER (PARTITION BY partition ORDER BY range ROWS 1 PRECEDING) FROM (SELECT 1 AS rows, 2 AS range, 3 AS partition) qualify
@@ -125,6 +126,7 @@ SELECT k FROM numbers n ORDER BY (WITH w AS (SELECT -n.k AS j) SELECT j FROM w) 
 SELECT sum(x), sum(v) FROM numbers n(x)
 WITH w(x) AS (SELECT * FROM numbers) SELECT x, v FROM w
 SELECT v FROM numbers n(v)
+SELECT v FROM numbers GROUP BY ALL v, k
 SELECT a.*, count(b.*) FROM numbers a LEFT JOIN (SELECT NULL::int AS x) b ON a.k > 2 GROUP BY 1, 2 ORDER BY count(a.*)
 SELECT count(DISTINCT (x % 2, y)), count((x, y)), count(DISTINCT (repeat('1', x), repeat('1', y))) FROM pairs
 SELECT ((v / 2.0) * (v / 4.0) * (v / 5.0) * (v / 10.0))::int FROM numbers

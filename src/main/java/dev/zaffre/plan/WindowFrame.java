@@ -42,6 +42,11 @@ public record WindowFrame(Bound start, Bound end) {
         }
     }
 
+    /** Returns whether each row's frame is its whole partition, in a window that {@code hasOrder} or not. */
+    public boolean coversPartition(boolean hasOrder) {
+        return equals(PARTITION) || (equals(THROUGH_PEERS) && !hasOrder);
+    }
+
     Stream<ColumnReference> listColumns() {
         return Stream.of(start.key, start.value, end.key, end.value).filter(Objects::nonNull);
     }

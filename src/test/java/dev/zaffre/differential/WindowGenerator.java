@@ -82,7 +82,7 @@ record WindowGenerator(Choices choices, RandomTables tables) {
     }
 
     private String pickNumber() {
-        return choices.pick("k", "n", "price", "weight");
+        return choices.pick("k", "n", "price", "weight", "k + n");
     }
 
     private String pickColumn() {

@@ -67,7 +67,7 @@ class RefusalTest {
             SELECT count(*) FROM customer_profile                | on its key 'customer_id'
             SELECT 1 FROM sales JOIN customer_profile ON city = channel | on its key 'customer_id'
             SELECT 1 FROM customer_profile LEFT JOIN sales USING (customer_id) | on its key 'customer_id'
-            SELECT generate_series(1, 3)                         | generate_series outside FROM
+            SELECT 1, generate_series(1, 3)                      | generate_series outside FROM
             """)
     void unsupportedSqlNamesTheFeature(String sql, String expectedMessage) {
         assertRefused(sql, ErrorCode.UNSUPPORTED, expectedMessage);

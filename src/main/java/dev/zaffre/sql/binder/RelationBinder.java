@@ -91,8 +91,13 @@ public final class RelationBinder {
         return switch (node) {
             case LogicalTableScan scan -> bindScan(context.query.getTable(scan));
             case LogicalValues placeholder -> bindPlaceholder(placeholder);
-            case LogicalFilter filter -> bindCondition(bindNode(filter.getInput()), filter.getCondition());
-            case LogicalProject project -> bindProject(project);
+            case LogicalFilter filter ->
+                hasWindowFilters(filter)
+                        ? bindProject(
+                                filter,
+                                List.copyOf(filter.getCluster().getRexBuilder().identityProjects(filter.getRowType())))
+                        : bindCondition(bindNode(filter.getInput()), filter.getCondition());
+            case LogicalProject project -> bindProject(project.getInput(), project.getProjects());
             case LogicalJoin join -> bindJoin(join);
             case LogicalAggregate aggregate ->
                 new AggregateBinder(
@@ -135,21 +140,24 @@ public final class RelationBinder {
         return new BoundRelation(relation, input.fields());
     }
 
-    private BoundRelation bindProject(LogicalProject project) {
+    private static boolean hasWindowFilters(LogicalFilter filter) {
+        return ExpressionBinder.hasName(filter.getCondition(), Operation.WINDOW_FILTERS);
+    }
+
+    private BoundRelation bindProject(RelNode source, List<RexNode> projections) {
         List<RexNode> windowFilters = List.of();
         BoundRelation input;
-        if (project.getInput() instanceof LogicalFilter filter
-                && ExpressionBinder.hasName(filter.getCondition(), Operation.WINDOW_FILTERS)) {
+        if (source instanceof LogicalFilter filter && hasWindowFilters(filter)) {
             List<RexNode> conditions = ExpressionBinder.getOperands(filter.getCondition());
             input = bindCondition(bindNode(filter.getInput()), conditions.getFirst());
             windowFilters = conditions.subList(1, conditions.size());
         } else {
-            input = bindNode(project.getInput());
+            input = bindNode(source);
         }
-        ExpressionBinder binder = new WindowBinder(context, project, input).bindWindows(windowFilters);
+        ExpressionBinder binder = new WindowBinder(context, projections, input).bindWindows(windowFilters);
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> fields = new ArrayList<>();
-        for (RexNode projection : project.getProjects()) {
+        for (RexNode projection : projections) {
             if (projection instanceof RexInputRef field) {
                 fields.add(input.fields().get(field.getIndex()));
                 continue;

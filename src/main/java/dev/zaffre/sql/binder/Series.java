@@ -9,6 +9,7 @@ import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
@@ -19,7 +20,6 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Values;
-import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.List;
@@ -38,6 +38,9 @@ final class Series {
 
     /** Returns a relation whose only field has the series of {@code operands}: start, end and an optional step. */
     static BoundRelation bind(List<RexNode> operands, ExpressionBinder binder, ColumnRegistry columns) {
+        if (!(binder.getInput(0) instanceof Values)) {
+            throw createUnsupportedError("generate_series outside FROM is not supported");
+        }
         Functions.requireArgumentCount("generate_series", operands, 2, 3);
         List<Expression> bounds = Coercions.unify(binder.bindAll(operands.subList(0, 2)));
         UnaryOperator<Expression> computeElement;
@@ -53,8 +56,8 @@ final class Series {
 
         List<Expression> firstElements =
                 List.of(computeElement.apply(toLiteral(0)), computeElement.apply(toLiteral(1)));
-        if (!Relations.findIds(concatenate(firstElements, bounds)).isEmpty()) {
-            throw createUnsupportedError("The arguments of generate_series must be constants");
+        if (!concatenate(firstElements, bounds).stream().allMatch(Literal.class::isInstance)) {
+            throw createUnsupportedError("The arguments of generate_series must be valid constants");
         }
         if (holds("=", firstElements)) {
             throw createInvalidError("The step of generate_series must not be 0");

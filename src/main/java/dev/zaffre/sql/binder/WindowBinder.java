@@ -14,21 +14,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.calcite.plan.RelOptUtil;
-import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexNode;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the window functions of one select list, and the conditions of QUALIFY and DISTINCT ON that follow them. */
 final class WindowBinder {
     private final BindContext context;
-    private final LogicalProject project;
+    private final List<RexNode> projections;
     private final List<ColumnReference> fields;
     private final Map<RexNode, Expression> results = new HashMap<>();
     private Relation relation;
 
-    WindowBinder(BindContext context, LogicalProject project, BoundRelation input) {
+    WindowBinder(BindContext context, List<RexNode> projections, BoundRelation input) {
         this.context = context;
-        this.project = project;
+        this.projections = projections;
         this.fields = input.fields();
         this.relation = input.relation();
     }
@@ -36,13 +35,13 @@ final class WindowBinder {
     /** Returns the binder of the select list, whose input has the windows' results and has passed {@code conditions}. */
     ExpressionBinder bindWindows(List<RexNode> conditions) {
         List<ColumnReference> repeatedFields = context.isInRepeatedQuery
-                ? RelOptUtil.InputFinder.bits(concatenate(project.getProjects(), conditions), null).asList().stream()
+                ? RelOptUtil.InputFinder.bits(concatenate(projections, conditions), null).asList().stream()
                         .map(fields::get)
                         .toList()
                 : null;
         addWindows(
                 concatenate(
-                        project.getProjects(),
+                        projections,
                         conditions.stream()
                                 .limit(1)
                                 .filter(WindowBinder::isQualify)

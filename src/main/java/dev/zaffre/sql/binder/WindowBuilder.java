@@ -16,6 +16,7 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.Direction;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,14 +54,17 @@ final class WindowBuilder {
         this.isOuterColumn = isOuterColumn;
     }
 
-    /** Returns the column in which the windows read {@code value}. */
+    /** Returns the column in which the windows read {@code value}, which may itself read earlier arguments. */
     ColumnReference addArgument(Expression value) {
-        if (value instanceof ColumnReference column && isOuterColumn.test(column)) {
-            ColumnReference copy = columns.create(value);
-            arguments.put(copy, value);
-            return copy;
+        if (!(value instanceof ColumnReference column)) {
+            return columns.assign(Scalars.substitute(value, arguments), arguments);
         }
-        return columns.assign(value, arguments);
+        if (arguments.containsKey(column) || !isOuterColumn.test(column)) {
+            return column;
+        }
+        ColumnReference copy = columns.create(value);
+        arguments.put(copy, value);
+        return copy;
     }
 
     List<OrderKey> addOrder(List<? extends Expression> keys, List<Direction> directions) {

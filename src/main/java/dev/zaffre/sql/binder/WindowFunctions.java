@@ -18,6 +18,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.WindowCall;
 import dev.zaffre.plan.WindowFrame;
+import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.WindowDefinition;
@@ -64,6 +65,9 @@ final class WindowFunctions {
         if (definition.ignoresNulls() && !VALUE_FUNCTIONS.contains(name)) {
             throw createUnsupportedError("IGNORE NULLS is not supported for " + name);
         }
+        if (definition.isDistinct()) {
+            return countDistinctValues(frame);
+        }
         if (Operation.AGGREGATE_NAMES.contains(name)) {
             return bindAggregate(frame);
         }
@@ -100,6 +104,26 @@ final class WindowFunctions {
         AggregateFunctions.Primitives primitives = (function, value, type) ->
                 addCall(WindowCall.Function.valueOf(function.name()), choose(filter, value), frame, type);
         return new AggregateFunctions(primitives, false, false).bind(name, arguments);
+    }
+
+    /** A value's dense ranks from both ends add up to the number of distinct values plus 1. */
+    private Expression countDistinctValues(WindowFrame frame) {
+        if (!name.equals("count") || !frame.coversPartition(!keys.order().isEmpty())) {
+            throw createUnsupportedError("With OVER, DISTINCT is supported only for count of a whole partition");
+        }
+        Functions.requireArgumentCount(name, arguments, 1, 1);
+        ColumnReference value = windows.addArgument(choose(filter, arguments.getFirst()));
+        Expression hasNull = test(
+                ScalarFunction.LESS_THAN,
+                addCall(WindowCall.Function.COUNT, value, frame, Type.BIGINT),
+                countRows(frame));
+        Expression count = choose(hasNull, toLiteral(-2), toLiteral(-1));
+        for (boolean descending : List.of(false, true)) {
+            WindowBuilder.Keys byValue =
+                    new WindowBuilder.Keys(keys.partition(), List.of(new OrderKey(value, descending, descending)));
+            count = add(count, windows.addCount(byValue, WindowCall.Function.DENSE_RANK, WindowFrame.PARTITION));
+        }
+        return count;
     }
 
     private Expression bindRanking() {

@@ -257,7 +257,12 @@ public final class Estimator {
                 arguments.getLast() instanceof Literal divisor && call.type().isInteger()
                         ? Math.abs(toNumber(divisor))
                         : product;
-            case EXTRACT -> "epoch".equals(((Literal) arguments.getFirst()).text()) ? product : 60;
+            case EXTRACT ->
+                switch (String.valueOf(((Literal) arguments.getFirst()).text())) {
+                    case "epoch", "millisecond", "microsecond" -> product;
+                    case "doy" -> 366;
+                    default -> 60;
+                };
             case DATE_TRUNC ->
                 countDays(arguments.getLast()) / DAYS_PER_UNIT.getOrDefault(((Literal) arguments.getFirst()).text(), 0);
             case CAST -> call.type().equals(Type.DATE) ? countDays(arguments.getFirst()) : product;

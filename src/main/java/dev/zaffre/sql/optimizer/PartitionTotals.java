@@ -7,7 +7,6 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.WindowCall;
-import dev.zaffre.plan.WindowFrame;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
@@ -58,9 +57,7 @@ record PartitionTotals(ColumnRegistry columns, Estimator estimator) {
     private static boolean onlyAggregatesPartitions(Window window) {
         return window.calls().values().stream()
                 .allMatch(call -> AGGREGATES.contains(call.function())
-                        && (call.frame().equals(WindowFrame.PARTITION)
-                                || (call.frame().equals(WindowFrame.THROUGH_PEERS)
-                                        && window.order().isEmpty()))
+                        && call.frame().coversPartition(!window.order().isEmpty())
                         // Tie breakers fix the order of a DOUBLE sum.
                         && (window.tieBreakers().isEmpty() || !Types.isApproximate(call.type())));
     }

@@ -28,7 +28,6 @@ final class Desugarer {
                     entry("distinct on (", "\"" + Operation.DISTINCT_ON + "\" ("),
                     entry("ignore nulls )", ") ignore nulls"),
                     entry("respect nulls )", ")"),
-                    entry("group by all", "group by \"" + Operation.GROUP_BY_ALL + "\"()"),
                     entry("limit null", "limit all"),
                     entry("fetch first row", "fetch first 1 row"),
                     entry("fetch next row", "fetch next 1 row"),
@@ -75,9 +74,10 @@ final class Desugarer {
             rewriteAsCall(index, 1, "power");
         } else if (matches(index, List.of("at", "time", "zone"))) {
             rewriteAsCall(index, 3, "at_timezone");
-        } else if (matches(index, List.of("generate_series", "("))
-                && get(index - 1).isAnyOf("from", "join", ",")) {
+        } else if (matches(index, List.of("generate_series", "(")) && isItemOfFrom(index)) {
             rewriteSeries(index);
+        } else if (matches(index, List.of("group", "by", "all")) && endsClause(index + 3)) {
+            replace(index + 2, 1, "\"" + Operation.GROUP_BY_ALL + "\"()");
         } else if (matches(index, List.of("=", "any", "(", "array", "["))) {
             rewriteArrayComparison(index, "in (");
         } else if (token.isAnyOf("<>", "!=") && matches(index + 1, List.of("all", "(", "array", "["))) {
@@ -100,10 +100,7 @@ final class Desugarer {
 
     /** Rewrites {@code (a JOIN b) alias} as a derived table. */
     private void rewriteAliasedJoin(int joinIndex) {
-        int start = joinIndex - 1;
-        while (start >= 0 && !get(start).isAnyOf("(", "from", "join")) {
-            start = get(start).is(")") ? findPartner(start, -1) - 1 : start - 1;
-        }
+        int start = findPrevious(joinIndex - 1, "(", "from", "join");
         if (get(start).is("(")) {
             int aliasIndex = findPartner(start, 1) + 1;
             if (get(aliasIndex).is("as") || isName(aliasIndex)) {
@@ -118,6 +115,40 @@ final class Desugarer {
         replace(findOperandEnd(index + tokenCount), 0, ")");
         replace(index, tokenCount, ",");
         replace(start, 0, functionName + "(");
+    }
+
+    private boolean endsClause(int index) {
+        return get(index).kind() == Token.Kind.END
+                || get(index)
+                        .isAnyOf(
+                                ")",
+                                "having",
+                                "window",
+                                "qualify",
+                                "order",
+                                "limit",
+                                "offset",
+                                "fetch",
+                                "union",
+                                "intersect",
+                                "except");
+    }
+
+    private boolean isItemOfFrom(int index) {
+        int start = index - 1;
+        if (get(start).is(",")) {
+            start = findPrevious(start, "(", "select", "from", "by");
+        }
+        return get(start).isAnyOf("from", "join") && !get(start - 1).is("distinct");
+    }
+
+    /** Returns the index of the last of {@code texts} up to {@code lastIndex}, outside of closed parentheses, or -1. */
+    private int findPrevious(int lastIndex, String... texts) {
+        int index = lastIndex;
+        while (index >= 0 && !get(index).isAnyOf(texts)) {
+            index = get(index).is(")") ? findPartner(index, -1) - 1 : index - 1;
+        }
+        return index;
     }
 
     /** Rewrites the table function as a derived table, whose column has the name of the table. */

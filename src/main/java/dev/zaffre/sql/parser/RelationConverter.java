@@ -19,6 +19,8 @@ import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
@@ -89,6 +91,16 @@ final class RelationConverter extends SqlToRelConverter {
                     ErrorCode.INVALID_SQL, "The query expands to more than " + MAX_QUERY_BLOCK_COUNT + " query blocks");
         }
         RelRoot root = super.convertQueryRecursive(query, top, targetRowType);
+        if (root.rel instanceof LogicalFilter filter) {
+            // The binder takes the projection above a QUALIFY for its select list, which Calcite omits if it changes
+            // nothing.
+            root = root.withRel(LogicalProject.create(
+                    filter,
+                    List.of(),
+                    rexBuilder.identityProjects(filter.getRowType()),
+                    filter.getRowType(),
+                    Set.of()));
+        }
         RelNode firstCopy = firstCopies.putIfAbsent(query, root.rel);
         if (firstCopy != null) {
             markRepeated(firstCopy);

@@ -11,7 +11,13 @@ import org.apache.calcite.sql.SqlNode;
  * @param countsRows whether the frame is of ROWS rather than a RANGE
  */
 public record WindowDefinition(
-        String name, boolean ignoresNulls, List<Direction> directions, boolean countsRows, Bound start, Bound end) {
+        String name,
+        boolean isDistinct,
+        boolean ignoresNulls,
+        List<Direction> directions,
+        boolean countsRows,
+        Bound start,
+        Bound end) {
     /** The kinds of the bounds of a frame, in the order of their rows. */
     public enum Bound {
         UNBOUNDED_PRECEDING,

@@ -56,6 +56,7 @@ record WindowFilters(SqlSelect select, NameValidator validator, RewrittenSql sou
         SqlNode rowNumber = new WindowDefinition(
                         "row_number",
                         false,
+                        false,
                         directions,
                         true,
                         WindowDefinition.Bound.UNBOUNDED_PRECEDING,

@@ -38,12 +38,9 @@ record WindowNormalizer(RewrittenSql source, ExpressionNormalizer expressions, L
             function = function.operand(0);
         }
         SqlLiteral quantifier = function.getFunctionQuantifier();
-        if (function.getKind() == SqlKind.WITHIN_GROUP
-                || (quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT)) {
+        if (function.getKind() == SqlKind.WITHIN_GROUP) {
             throw source.getPosition(over)
-                    .createError(
-                            ErrorCode.UNSUPPORTED,
-                            "An aggregate with DISTINCT or its own order is not supported with OVER");
+                    .createError(ErrorCode.UNSUPPORTED, "An aggregate with its own order is not supported with OVER");
         }
         SqlWindow window = resolveWindow(over.operand(1), namedWindows);
         SqlNode start = window.getLowerBound();
@@ -51,6 +48,7 @@ record WindowNormalizer(RewrittenSql source, ExpressionNormalizer expressions, L
         List<SqlNode> offsets = new ArrayList<>();
         WindowDefinition definition = new WindowDefinition(
                 ExpressionNormalizer.getName(function),
+                quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT,
                 ignoresNulls,
                 window.getOrderList().stream().map(Direction::of).toList(),
                 window.isRows(),
