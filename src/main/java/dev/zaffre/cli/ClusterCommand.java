@@ -44,6 +44,8 @@ final class ClusterCommand {
         printStatus(cluster);
         System.out.println(
                 "Flight SQL: " + cluster.getNodes(Role.COORDINATOR).getFirst().flightUrl());
+        System.out.println(
+                "PostgreSQL: " + cluster.getNodes(Role.COORDINATOR).getFirst().getPostgresUrl());
         System.out.println("Run queries with: zaffre sql --url "
                 + cluster.getCoordinatorUrls().getFirst());
     }

@@ -12,6 +12,7 @@ import dev.zaffre.coordinator.flight.FlightApi;
 import dev.zaffre.coordinator.http.QueryApi;
 import dev.zaffre.coordinator.monitor.ClusterSummary;
 import dev.zaffre.coordinator.monitor.MonitorApi;
+import dev.zaffre.coordinator.postgres.PostgresApi;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.lookup.LookupCatalog;
@@ -38,6 +39,7 @@ public final class Coordinator implements Node {
     private final QueryRegistry registry;
     private final QueryApi api;
     private final FlightApi flightApi;
+    private final PostgresApi postgresApi;
     private final HttpServer httpServer;
     private final PlannerWarmUp warmUp = new PlannerWarmUp();
     private final int minimumWorkerCount;
@@ -75,7 +77,8 @@ public final class Coordinator implements Node {
                 registry,
                 user -> ClusterSummary.create(options.nodeId(), isReady(), user, spool, membership.listWorkers()),
                 api);
-        httpServer = new HttpServer(options, metrics, this::isReady, threadCount, monitor);
+        postgresApi = new PostgresApi(authenticator, registry, engine, configuration);
+        httpServer = new HttpServer(options, metrics, this::isReady, threadCount, monitor, postgresApi);
     }
 
     @Override
@@ -104,6 +107,7 @@ public final class Coordinator implements Node {
         api.close();
         registry.close();
         flightApi.close();
+        postgresApi.close();
         lookups.close();
         transport.close();
         host.close();

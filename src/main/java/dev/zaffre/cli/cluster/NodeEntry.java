@@ -1,6 +1,8 @@
 package dev.zaffre.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.net.PercentEscaper;
 import dev.zaffre.common.NodeAddress;
 import java.net.URI;
 import java.util.List;
@@ -24,6 +26,18 @@ public record NodeEntry(
         String rpcAddress,
         String logFile,
         @Nullable String caFile) {
+
+    /** Returns a URI for psql if this is a coordinator, which serves the PostgreSQL protocol on its HTTP port. */
+    @JsonProperty(value = "postgres_url", access = JsonProperty.Access.READ_ONLY)
+    public @Nullable URI getPostgresUrl() {
+        String tlsOptions = caFile == null
+                ? ""
+                : "?sslmode=verify-full&sslrootcert="
+                        + new PercentEscaper("/._-", /* plusForSpace= */ false).escape(caFile);
+        return role == Role.COORDINATOR
+                ? URI.create("postgresql://zaffre@" + httpUrl.getAuthority() + "/zaffre" + tlsOptions)
+                : null;
+    }
 
     NodeEntry withPid(long newPid) {
         return new NodeEntry(id, role, newPid, httpUrl, flightUrl, directory, rpcAddress, logFile, caFile);

@@ -38,6 +38,10 @@ public final class Authenticator {
         return authenticateToken(parseBearerToken(request.headers().get(HttpHeaderNames.AUTHORIZATION)));
     }
 
+    public boolean requiresToken() {
+        return users != null;
+    }
+
     /** Returns the holder of {@code token}, or throws UNAUTHENTICATED. */
     public User authenticateToken(@Nullable String token) {
         if (users == null) {

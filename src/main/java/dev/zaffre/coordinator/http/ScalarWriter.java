@@ -8,7 +8,7 @@ import dev.zaffre.memory.NativeMemory;
 import java.util.Base64;
 
 /** Writes values of every type but VARCHAR as the unquoted ASCII text that JSON and CSV share. */
-final class ScalarWriter {
+public final class ScalarWriter {
     /** The longest value that is not a string is a negative DECIMAL(38,38), with its quotes and its comma. */
     private static final int MAX_VALUE_SIZE = 44;
 
@@ -18,7 +18,7 @@ final class ScalarWriter {
     private final DateWriter dates = new DateWriter();
 
     /** Bounds the bytes that the values and their commas write, if a string's byte takes up to {@code escapeSize}. */
-    static long getMaxTextSize(Batch batch, int escapeSize) {
+    public static long getMaxTextSize(Batch batch, int escapeSize) {
         long size = Strings.READ_AHEAD;
         for (Vector column : batch.columns()) {
             size += (long) MAX_VALUE_SIZE * batch.rowCount();
@@ -30,7 +30,7 @@ final class ScalarWriter {
     }
 
     /** Writes a value that is not NULL, returns the end address, and may overwrite 8 bytes after it. */
-    long writeValue(Vector column, int row, long address) {
+    public long writeValue(Vector column, int row, long address) {
         return switch (column.type().kind()) {
             case BOOLEAN ->
                 column.getLong(row) != 0

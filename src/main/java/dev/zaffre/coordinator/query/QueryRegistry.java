@@ -175,9 +175,16 @@ public final class QueryRegistry implements AutoCloseable {
             }
             return;
         }
-        query.closeQuery(createCancellationError());
-        deletedQueriesById.put(queryId, new DeletedQuery(query.getOwner(), query.getStatus()));
-        openQueries.remove(queryId);
+        deleteQuery(query);
+    }
+
+    /** Like {@link #deleteQuery(User, String)}, and does nothing if {@code query} is no longer open. */
+    public void deleteQuery(Query query) {
+        if (openQueries.containsKey(query.getId())) {
+            query.closeQuery(createCancellationError());
+            deletedQueriesById.put(query.getId(), new DeletedQuery(query.getOwner(), query.getStatus()));
+            openQueries.remove(query.getId());
+        }
     }
 
     /** Refuses new queries as BUSY, and returns a future that completes when no query is open. */

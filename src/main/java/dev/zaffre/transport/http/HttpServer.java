@@ -46,6 +46,7 @@ public final class HttpServer implements AutoCloseable {
     private final Metrics metrics;
     private final BooleanSupplier isReady;
     private final HttpHandler handler;
+    private final @Nullable SecondaryProtocol secondaryProtocol;
     private final @Nullable SslContext sslContext;
     private final Duration requestTimeout;
     private final Duration idleTimeout;
@@ -66,6 +67,18 @@ public final class HttpServer implements AutoCloseable {
     /** Starts a server that passes all other requests to {@code handler}. */
     public HttpServer(
             NodeOptions options, Metrics metrics, BooleanSupplier isReady, int threadCount, HttpHandler handler) {
+        this(options, metrics, isReady, threadCount, handler, null);
+    }
+
+    /** Starts a server that also accepts the connections of {@code secondaryProtocol}. */
+    public HttpServer(
+            NodeOptions options,
+            Metrics metrics,
+            BooleanSupplier isReady,
+            int threadCount,
+            HttpHandler handler,
+            @Nullable SecondaryProtocol secondaryProtocol) {
+        this.secondaryProtocol = secondaryProtocol;
         this.metrics = metrics;
         this.isReady = isReady;
         this.handler = handler;
@@ -110,6 +123,9 @@ public final class HttpServer implements AutoCloseable {
                         new HttpServerKeepAliveHandler(),
                         new RequestAggregator(limiter, usage, queue))
                 .addLast(new HttpTimeouts(requestTimeout, idleTimeout), queue, new Router());
+        if (secondaryProtocol != null) {
+            channel.pipeline().addFirst(new ProtocolSelector(secondaryProtocol, sslContext, usage));
+        }
     }
 
     private void routeRequest(FullHttpRequest request, Channel channel) {

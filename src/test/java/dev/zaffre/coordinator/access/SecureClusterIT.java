@@ -102,6 +102,20 @@ class SecureClusterIT {
     }
 
     @Test
+    void postgresClientsNeedATokenAndTls() throws Exception {
+        String url = "jdbc:" + String.valueOf(coordinator.getPostgresUrl()).replace("zaffre@", "");
+        try (var connection = DriverManager.getConnection(url, "root", ANN);
+                var rows = connection.createStatement().executeQuery("SELECT current_user")) {
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getString(1)).isEqualTo("ann");
+        }
+        assertThatThrownBy(() -> DriverManager.getConnection(url, "ann", ANN + "x"))
+                .hasMessageContaining("UNAUTHENTICATED");
+        assertThatThrownBy(() -> DriverManager.getConnection(url.replace("verify-full", "disable"), "ann", ANN))
+                .hasMessageContaining("requires TLS");
+    }
+
+    @Test
     void javaClientReportsEachMismatch() throws Exception {
         URI url = coordinator.httpUrl();
         assertFailure(ErrorCode.UNAUTHENTICATED, () -> submitQuery(url, null, caFile));

@@ -1,0 +1,77 @@
+package dev.zaffre.coordinator.postgres;
+
+import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.coordinator.access.Authenticator;
+import dev.zaffre.coordinator.query.QueryCatalog;
+import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.transport.TransportSettings;
+import dev.zaffre.transport.http.SecondaryProtocol;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the PostgreSQL protocol, which docs/postgres.md describes, on the HTTP port. Close it after the HTTP server and
+ * the registry, and before the spool.
+ */
+public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
+    /** A session has a thread only while it has messages to process. */
+    private final ExecutorService executor = BlockingTasks.createExecutor("postgres-session");
+
+    private final CancelKeys cancelKeys = new CancelKeys();
+    private final Authenticator authenticator;
+    private final QueryRegistry registry;
+    private final QueryCatalog catalog;
+    private final Duration handshakeTimeout;
+    private final Duration idleTimeout;
+
+    public PostgresApi(
+            Authenticator authenticator, QueryRegistry registry, QueryCatalog catalog, Configuration configuration) {
+        this.authenticator = authenticator;
+        this.registry = registry;
+        this.catalog = catalog;
+        handshakeTimeout = configuration.get(TransportSettings.HTTP_REQUEST_TIMEOUT);
+        idleTimeout = configuration.get(TransportSettings.HTTP_IDLE_TIMEOUT);
+    }
+
+    /** A client begins with a small big-endian length. */
+    @Override
+    public boolean matchesFirstByte(byte firstByte) {
+        return firstByte == 0;
+    }
+
+    @Override
+    public void initializeChannel(Channel channel, @Nullable SslContext sslContext, LongConsumer bufferListener) {
+        MessageWriter writer = new MessageWriter(channel);
+        MessageDecoder decoder = new MessageDecoder(bufferListener);
+        HandshakeHandler handshake = new HandshakeHandler(
+                authenticator, sslContext, cancelKeys, writer, handshakeTimeout, (user, startup) -> {
+                    SessionParameters parameters = new SessionParameters(user, startup.parameters());
+                    Cancellation cancellation = new Cancellation();
+                    Session session = new Session(
+                            new QueryRunner(registry, catalog, user, parameters, cancellation),
+                            parameters,
+                            cancellation,
+                            writer);
+                    decoder.allowLargeMessages();
+                    channel.pipeline()
+                            .addLast(
+                                    new IdleStateHandler(0, 0, idleTimeout.toNanos(), TimeUnit.NANOSECONDS),
+                                    new SessionHandler(session, executor, bufferListener));
+                    writer.writeAuthenticationSuccess(cancelKeys.registerSession(channel, cancellation));
+                    session.reportReady();
+                });
+        channel.pipeline().addLast(decoder, handshake);
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+}

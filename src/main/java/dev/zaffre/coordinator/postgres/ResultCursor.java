@@ -1,0 +1,149 @@
+package dev.zaffre.coordinator.postgres;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.coordinator.query.Query;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.spool.Page;
+import dev.zaffre.spool.PageCursor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads a query's result forward from the spool. It deletes the query after the last row, or when a read fails. */
+final class ResultCursor implements AutoCloseable {
+    /** Until its first page is delivered, a query can restart after any failure. */
+    private static final int MIN_PAGE_ROW_COUNT = 1000;
+    /** The spool frees the rows of a page only when the next one is requested. */
+    private static final int MAX_PAGE_ROW_COUNT = 1 << 16;
+
+    private static final int MAX_CHUNK_ROW_COUNT = 4096;
+    private static final int MAX_CHUNK_BYTE_COUNT = 64 << 10;
+    /** After this wait for the client, the decoded rows are freed, and read again later. */
+    private static final Duration STALL_TIMEOUT = Duration.ofMillis(50);
+
+    private static final Duration UNLIMITED_WAIT = Duration.ofNanos(Long.MAX_VALUE);
+
+    private final Query query;
+    private final Cancellation cancellation;
+    private final Runnable deleteAction;
+    private long nextRow;
+    private boolean isFinished;
+
+    ResultCursor(Query query, Cancellation cancellation, Runnable deleteAction) {
+        this.query = query;
+        this.cancellation = cancellation;
+        this.deleteAction = deleteAction;
+    }
+
+    List<Column> getColumns() {
+        return query.getColumns();
+    }
+
+    boolean isFinished() {
+        return isFinished;
+    }
+
+    /** Returns the number of rows sent, which is below {@code maxRowCount} only at the end of the result. */
+    long sendRows(long maxRowCount, RowEncoder encoder, MessageWriter writer) {
+        long startRow = nextRow;
+        return readPages(maxRowCount, page -> {
+            long row = page.offset();
+            while (row < page.getNextOffset()) {
+                writer.awaitCapacity();
+                row = sendUntilStalled(page.skipTo(row), encoder, writer);
+            }
+            if (!page.endOfResults() && row - startRow < maxRowCount) {
+                writer.flush();
+            }
+        });
+    }
+
+    long skipRows(long maxRowCount) {
+        return readPages(maxRowCount, _ -> {});
+    }
+
+    void sendColumnNames(RowEncoder encoder, MessageWriter writer) {
+        try (MemoryContext memory = query.createOutputMemory()) {
+            List<Vector> names = new ArrayList<>();
+            for (Column column : getColumns()) {
+                VectorBuilder name = new VectorBuilder(Type.VARCHAR, memory);
+                JavaValues.append(name, column.name());
+                names.add(name.build());
+            }
+            writer.writeEncodedMessages(encodeRows(new Batch(1, names), encoder));
+        }
+    }
+
+    @Override
+    public void close() {
+        deleteAction.run();
+    }
+
+    private long readPages(long maxRowCount, Consumer<Page> pageConsumer) {
+        long startRow = nextRow;
+        try {
+            while (!isFinished && nextRow - startRow < maxRowCount) {
+                cancellation.checkNotCancelled();
+                // A page is complete once the row after it exists.
+                long availableRowCount =
+                        Math.clamp(query.getRowCount() - nextRow - 1, MIN_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT);
+                long limit = Math.min(availableRowCount, maxRowCount - (nextRow - startRow));
+                Page page = cancellation.awaitResult(query.awaitPage(nextRow, limit, nextRow, UNLIMITED_WAIT));
+                pageConsumer.accept(page);
+                nextRow = page.getNextOffset();
+                isFinished = page.endOfResults();
+            }
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+        if (isFinished) {
+            close();
+        }
+        return nextRow - startRow;
+    }
+
+    /** Returns the offset of the first row that was not sent. */
+    private long sendUntilStalled(Page page, RowEncoder encoder, MessageWriter writer) {
+        long row = page.offset();
+        query.checkNotFailed();
+        try (PageCursor cursor = query.openCursor(page)) {
+            Batch unsentRows = new Batch(0, List.of());
+            do {
+                cancellation.checkNotCancelled();
+                Batch rows = unsentRows.rowCount() > 0 ? unsentRows : cursor.readBatch();
+                Batch chunk = rows.sliceWithin(0, Math.min(rows.rowCount(), MAX_CHUNK_ROW_COUNT), MAX_CHUNK_BYTE_COUNT);
+                writer.writeEncodedMessages(encodeRows(chunk, encoder));
+                query.recordActivity();
+                unsentRows = rows.slice(chunk.rowCount(), rows.rowCount() - chunk.rowCount());
+                row += chunk.rowCount();
+            } while (row < page.getNextOffset() && writer.awaitCapacity(STALL_TIMEOUT));
+        }
+        return row;
+    }
+
+    /** The copy has the exact size, so the buffer limit counts all the memory that a stalled client holds. */
+    private ByteBuf encodeRows(Batch rows, RowEncoder encoder) {
+        try (MemoryContext memory = query.createOutputMemory()) {
+            Buffer buffer = memory.allocate(RowEncoder.getMaxEncodedSize(rows));
+            Vector[] columns = rows.columns().toArray(Vector[]::new);
+            long address = buffer.address();
+            for (int row = 0; row < rows.rowCount(); row++) {
+                address = encoder.encodeRow(columns, row, address);
+            }
+            int size = Math.toIntExact(address - buffer.address());
+            return PooledByteBufAllocator.DEFAULT
+                    .directBuffer(size)
+                    .writeBytes(buffer.slice(0, size).asByteBuffer());
+        }
+    }
+}

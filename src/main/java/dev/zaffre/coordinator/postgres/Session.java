@@ -1,0 +1,183 @@
+package dev.zaffre.coordinator.postgres;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.coordinator.postgres.Command.Fetch;
+import dev.zaffre.coordinator.postgres.Command.Select;
+import dev.zaffre.coordinator.postgres.FrontendMessage.Bind;
+import dev.zaffre.coordinator.postgres.FrontendMessage.Close;
+import dev.zaffre.coordinator.postgres.FrontendMessage.Describe;
+import dev.zaffre.coordinator.postgres.FrontendMessage.Execute;
+import dev.zaffre.coordinator.postgres.FrontendMessage.Flush;
+import dev.zaffre.coordinator.postgres.FrontendMessage.Parse;
+import dev.zaffre.coordinator.postgres.FrontendMessage.SimpleQuery;
+import dev.zaffre.coordinator.postgres.FrontendMessage.Sync;
+import dev.zaffre.coordinator.postgres.MessageWriter.Signal;
+import dev.zaffre.sql.StatementDescription;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The simple and the extended query protocol of one authenticated client. One thread at a time uses it. */
+final class Session implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+
+    private final SessionObjects objects = new SessionObjects();
+    private final QueryRunner runner;
+    private final SessionParameters parameters;
+    private final Cancellation cancellation;
+    private final MessageWriter writer;
+    private final Transaction transaction;
+    private final CommandExecutor executor;
+    private boolean isIdle;
+    private boolean isSkippingUntilSync;
+
+    Session(QueryRunner runner, SessionParameters parameters, Cancellation cancellation, MessageWriter writer) {
+        this.runner = runner;
+        this.parameters = parameters;
+        this.cancellation = cancellation;
+        this.writer = writer;
+        transaction = new Transaction(objects, parameters);
+        executor = new CommandExecutor(runner, objects, parameters, transaction, writer);
+    }
+
+    /** Blocks until the response to {@code message} is written. */
+    void handleMessage(FrontendMessage message) {
+        if (cancellation.isSessionCancelled() || (isSkippingUntilSync && !(message instanceof Sync))) {
+            return;
+        }
+        if (isIdle) {
+            isIdle = false;
+            cancellation.clearRequest();
+        }
+        boolean endsRequest = message instanceof Sync || message instanceof SimpleQuery;
+        try {
+            beginStatement();
+            dispatchMessage(message);
+        } catch (RuntimeException e) {
+            PostgresException error = PostgresException.from(e);
+            if (error.getState() == SqlState.INTERNAL_ERROR) {
+                LOGGER.error("The message {} failed", message.getClass().getSimpleName(), e);
+            }
+            writer.writeError("ERROR", error);
+            transaction.recordFailure();
+            isSkippingUntilSync = true;
+        }
+        if (endsRequest) {
+            transaction.commitUnlessInBlock();
+            reportReady();
+        }
+    }
+
+    void reportReady() {
+        isIdle = true;
+        isSkippingUntilSync = false;
+        parameters.reportChanges(writer::writeParameterStatus);
+        writer.writeReadyForQuery(transaction.getStatus());
+    }
+
+    /** Returns the size of the prepared statements and portals. */
+    long getRetainedByteCount() {
+        return objects.getByteCount();
+    }
+
+    void reportFatalError(Throwable cause) {
+        writer.writeError("FATAL", PostgresException.from(cause));
+    }
+
+    @Override
+    public void close() {
+        objects.closePortals(_ -> true);
+    }
+
+    private void beginStatement() {
+        writer.awaitCapacity();
+        cancellation.startTimer(parameters.getStatementTimeout());
+    }
+
+    private void dispatchMessage(FrontendMessage message) {
+        switch (message) {
+            case SimpleQuery query -> runSimpleQuery(query);
+            case Parse parse -> prepareStatement(parse);
+            case Bind bind -> bindPortal(bind);
+            case Describe describe when describe.isPortal() -> describePortal(objects.getPortal(describe.name()));
+            case Describe describe -> describeStatement(objects.getStatement(describe.name()));
+            case Execute execute ->
+                executor.executePortal(objects.getPortal(execute.portalName()), execute.maxRowCount());
+            case Close close -> closeObject(close);
+            case Flush _ -> writer.flush();
+            case Sync _ -> {}
+            default -> throw SqlState.PROTOCOL_VIOLATION.createError("The client is already authenticated");
+        }
+    }
+
+    private void runSimpleQuery(SimpleQuery query) {
+        for (Command command : runner.parseCommands(query.sql())) {
+            beginStatement();
+            transaction.checkAllowed(command);
+            Formats formats = command instanceof Fetch fetch
+                    ? objects.getPortal(fetch.cursorName()).getFormats()
+                    : Formats.TEXT;
+            Portal portal = new Portal(new PreparedStatement(command, List.of(), 0), List.of(), formats, 0);
+            executor.openPortal("", portal);
+            if (!executor.getColumns(portal).isEmpty()) {
+                describePortal(portal);
+            }
+            executor.executePortal(portal, Long.MAX_VALUE);
+        }
+    }
+
+    private void prepareStatement(Parse parse) {
+        List<Command> commands = runner.parseCommands(parse.sql());
+        if (commands.size() > 1) {
+            throw SqlState.SYNTAX_ERROR.createError(
+                    "A prepared statement has " + commands.size() + " commands, expected 1");
+        }
+        transaction.checkAllowed(commands.getFirst());
+        objects.addStatement(
+                parse.statementName(),
+                new PreparedStatement(
+                        commands.getFirst(), parse.parameterOids(), parse.sql().remaining()));
+        writer.writeSignal(Signal.PARSE_COMPLETE);
+    }
+
+    private void bindPortal(Bind bind) {
+        PreparedStatement statement = objects.getStatement(bind.statementName());
+        transaction.checkAllowed(statement.getCommand());
+        List<@Nullable Object> values = statement.decodeValues(bind, () -> runner.describeQuery(statement));
+        long byteCount = bind.values().stream()
+                .filter(Objects::nonNull)
+                .mapToLong(ByteBuffer::remaining)
+                .sum();
+        executor.openPortal(bind.portalName(), new Portal(statement, values, bind.resultFormats(), byteCount));
+        writer.writeSignal(Signal.BIND_COMPLETE);
+    }
+
+    private void describeStatement(PreparedStatement statement) {
+        StatementDescription description = runner.describeQuery(statement);
+        statement.inferParameterTypes(description);
+        List<Column> columns = statement.getCommand() instanceof Select
+                ? description.columns()
+                : executor.getFetchedColumns(statement.getCommand());
+        statement.setDescribedColumns(columns);
+        writer.writeParameterDescription(statement.getParameterOids());
+        writer.writeRowDescription(columns, Formats.TEXT);
+    }
+
+    private void describePortal(Portal portal) {
+        List<Column> columns = executor.getColumns(portal);
+        portal.getStatement().setDescribedColumns(columns);
+        writer.writeRowDescription(columns, portal.getFormats());
+    }
+
+    private void closeObject(Close close) {
+        if (close.isPortal()) {
+            objects.closePortal(close.name());
+        } else {
+            objects.removeStatement(close.name());
+        }
+        writer.writeSignal(Signal.CLOSE_COMPLETE);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.zaffre.coordinator.postgres;
+
+import dev.zaffre.coordinator.postgres.FrontendMessage.Terminate;
+import dev.zaffre.coordinator.postgres.MessageDecoder.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+
+/**
+ * Passes a connection's messages, in order, to its session on a thread that may block, and reports the bytes that are
+ * buffered in both directions. Its state is confined to the event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class SessionHandler extends ChannelDuplexHandler {
+    /** Reading pauses while the queued messages take more. */
+    private static final int MAX_QUEUED_BYTE_COUNT = 256 << 10;
+
+    private static final int MESSAGE_OBJECT_BYTES = 64;
+
+    private final Session session;
+    private final Executor executor;
+    private final LongConsumer bufferListener;
+    private final List<Runnable> queuedTasks = new ArrayList<>();
+    private long queuedByteCount;
+    private long unsentByteCount;
+    private long retainedByteCount;
+    private boolean isRunning;
+
+    SessionHandler(Session session, Executor executor, LongConsumer bufferListener) {
+        this.session = session;
+        this.executor = executor;
+        this.bufferListener = bufferListener;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object input) {
+        Frame frame = (Frame) input;
+        int byteCount = frame.byteCount() + MESSAGE_OBJECT_BYTES;
+        queuedTasks.add(
+                frame.message() instanceof Terminate ? context::close : () -> session.handleMessage(frame.message()));
+        queuedByteCount += byteCount;
+        bufferListener.accept(byteCount);
+        context.channel().config().setAutoRead(queuedByteCount < MAX_QUEUED_BYTE_COUNT);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        dispatchTasks(context);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        queuedTasks.add(session::close);
+        dispatchTasks(context);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        queuedTasks.add(() -> session.reportFatalError(cause));
+        queuedTasks.add(context::close);
+        dispatchTasks(context);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && (!isRunning || unsentByteCount > 0)) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object output, ChannelPromise promise) {
+        long byteCount = ((ByteBuf) output).readableBytes();
+        addUnsentBytes(byteCount);
+        context.write(output, promise).addListener(_ -> addUnsentBytes(-byteCount));
+    }
+
+    private void addUnsentBytes(long change) {
+        unsentByteCount += change;
+        bufferListener.accept(change);
+    }
+
+    private void dispatchTasks(ChannelHandlerContext context) {
+        if (isRunning || queuedTasks.isEmpty()) {
+            return;
+        }
+        List<Runnable> tasks = List.copyOf(queuedTasks);
+        long byteCount = queuedByteCount;
+        queuedTasks.clear();
+        queuedByteCount = 0;
+        isRunning = true;
+        context.channel().config().setAutoRead(true);
+        CompletableFuture.runAsync(() -> tasks.forEach(Runnable::run), executor)
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            isRunning = false;
+                            bufferListener.accept(session.getRetainedByteCount() - retainedByteCount - byteCount);
+                            retainedByteCount = session.getRetainedByteCount();
+                            if (failure != null) {
+                                context.close();
+                            }
+                            dispatchTasks(context);
+                        },
+                        context.executor());
+    }
+}

@@ -1,0 +1,117 @@
+package dev.zaffre.coordinator.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Maps;
+import dev.zaffre.coordinator.access.User;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The values of one session's parameters. A rollback undoes the changes of its transaction. */
+final class SessionParameters {
+    /** JDBC sends its JVM's time zone unasked, and is told that the session's is UTC. */
+    private static final Pattern IGNORED_STARTUP_KEY = Pattern.compile("(?i)user|database|options|timezone|_pq_\\..*");
+
+    private static final Pattern STARTUP_OPTION = Pattern.compile("(?:-c *|--)(\\w+)=(\\S*)");
+    private static final Pattern DURATION = Pattern.compile("(\\d+) ?(\\w*)");
+
+    /** An immutable copy of what a query can ask about its session. */
+    record Snapshot(String userName, String databaseName, Map<SessionParameter, String> values) {}
+
+    private final String userName;
+    private final String databaseName;
+    private final Map<SessionParameter, String> initialValues = new EnumMap<>(SessionParameter.class);
+    private final Map<SessionParameter, String> committedValues = new EnumMap<>(SessionParameter.class);
+    private final Map<SessionParameter, String> uncommittedValues = new EnumMap<>(SessionParameter.class);
+    /** Includes the values of SET LOCAL. */
+    private final Map<SessionParameter, String> transactionValues = new EnumMap<>(SessionParameter.class);
+
+    private final Map<SessionParameter, String> reportedValues = new EnumMap<>(SessionParameter.class);
+
+    SessionParameters(User user, Map<String, String> startupParameters) {
+        userName = user.name();
+        databaseName = startupParameters.getOrDefault("database", "zaffre");
+        for (SessionParameter parameter : SessionParameter.values()) {
+            initialValues.put(parameter, parameter.getDefaultValue());
+        }
+        STARTUP_OPTION
+                .matcher(startupParameters.getOrDefault("options", ""))
+                .results()
+                .forEach(option -> setInitialValue(option.group(1), option.group(2)));
+        Maps.filterKeys(
+                        startupParameters,
+                        key -> !IGNORED_STARTUP_KEY.matcher(key).matches())
+                .forEach(this::setInitialValue);
+        committedValues.putAll(initialValues);
+    }
+
+    /** Without a {@code value}, it restores the one from the start of the session. */
+    void setValue(String key, @Nullable String value, boolean isLocal) {
+        SessionParameter parameter = SessionParameter.getByKey(key);
+        String newValue =
+                value == null ? requireNonNull(initialValues.get(parameter)) : parameter.normalizeValue(value);
+        transactionValues.put(parameter, newValue);
+        if (!isLocal) {
+            uncommittedValues.put(parameter, newValue);
+        }
+    }
+
+    void resetValues() {
+        transactionValues.putAll(initialValues);
+        uncommittedValues.putAll(initialValues);
+    }
+
+    void endTransaction(boolean isCommitted) {
+        if (isCommitted) {
+            committedValues.putAll(uncommittedValues);
+        }
+        uncommittedValues.clear();
+        transactionValues.clear();
+    }
+
+    Snapshot createSnapshot() {
+        return new Snapshot(userName, databaseName, Maps.toMap(initialValues.keySet(), this::getValue));
+    }
+
+    /** Returns zero if there is no timeout. */
+    Duration getStatementTimeout() {
+        MatchResult fields = DURATION.matcher(getValue(SessionParameter.STATEMENT_TIMEOUT))
+                .results()
+                .findFirst()
+                .orElseThrow();
+        long amount = Long.parseLong(fields.group(1));
+        return switch (fields.group(2).toLowerCase(Locale.ROOT)) {
+            case "s" -> Duration.ofSeconds(amount);
+            case "min" -> Duration.ofMinutes(amount);
+            case "h" -> Duration.ofHours(amount);
+            default -> Duration.ofMillis(amount);
+        };
+    }
+
+    /** Passes the key and the value of each reported parameter that has changed since the last call. */
+    void reportChanges(BiConsumer<String, String> listener) {
+        for (SessionParameter parameter : SessionParameter.REPORTED) {
+            String value = getValue(parameter);
+            if (!value.equals(reportedValues.put(parameter, value))) {
+                listener.accept(parameter.getKey(), value);
+            }
+        }
+    }
+
+    private String getValue(SessionParameter parameter) {
+        return transactionValues.getOrDefault(parameter, requireNonNull(committedValues.get(parameter)));
+    }
+
+    private void setInitialValue(String key, String value) {
+        SessionParameter parameter = SessionParameter.getByKey(key);
+        initialValues.put(
+                parameter, parameter.normalizeValue(CharMatcher.is('\'').trimFrom(value)));
+    }
+}

@@ -1,0 +1,89 @@
+package dev.zaffre.coordinator.postgres;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.sql.parser.Lexer;
+import dev.zaffre.sql.parser.Token;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A token of a catalog query, or an opening bracket with its {@code children}.
+ *
+ * @param source the token's text in the query, with the white space and the comments that follow it
+ */
+record SqlNode(Token token, String source, List<SqlNode> children) {
+    static final String INFORMATION_SCHEMA = "information_schema";
+    static final String PG_CATALOG = "pg_catalog";
+
+    private static final int MAX_DEPTH = 100;
+
+    /** Drops the qualifier {@code pg_catalog}, and joins {@code information_schema.name} into one word. */
+    static List<SqlNode> parseNodes(String sql) {
+        List<Token> tokens = Lexer.tokenize(sql);
+        Deque<List<SqlNode>> openLists = new ArrayDeque<>();
+        List<SqlNode> nodes = new ArrayList<>();
+        int index = 0;
+        while (index < tokens.size() - 1) {
+            Token token = tokens.get(index++);
+            if (isSystemSchema(token)
+                    && tokens.get(index).is(".")
+                    && tokens.get(index + 1).kind() != Token.Kind.END) {
+                Token member = tokens.get(index + 1);
+                index += 2;
+                boolean isView = token.text().equals(INFORMATION_SCHEMA)
+                        && !tokens.get(index).is(".");
+                token = isView
+                        ? new Token(Token.Kind.WORD, INFORMATION_SCHEMA + "." + member.text(), token.position())
+                        : member;
+            }
+            if (token.isAnyOf(")", "]") && !openLists.isEmpty()) {
+                nodes = openLists.pop();
+                continue;
+            }
+            nodes.add(new SqlNode(
+                    token,
+                    sql.substring(
+                            token.position().offset(),
+                            tokens.get(index).position().offset()),
+                    new ArrayList<>()));
+            if (nodes.getLast().isGroup()) {
+                openLists.push(nodes);
+                nodes = nodes.getLast().children();
+            }
+            if (openLists.size() > MAX_DEPTH) {
+                throw token.position()
+                        .createError(
+                                ErrorCode.INVALID_SQL, "A catalog query nests more than " + MAX_DEPTH + " brackets");
+            }
+        }
+        if (!openLists.isEmpty()) {
+            throw tokens.getLast().createSyntaxError();
+        }
+        return nodes;
+    }
+
+    static boolean isSystemSchema(Token token) {
+        return token.isName()
+                && (token.text().equals(PG_CATALOG) || token.text().equals(INFORMATION_SCHEMA));
+    }
+
+    /** Returns whether {@code nodes} has one of the keywords or symbols {@code candidates} at {@code index}. */
+    static boolean matchesAt(List<SqlNode> nodes, int index, String... candidates) {
+        return index >= 0 && index < nodes.size() && nodes.get(index).token().isAnyOf(candidates);
+    }
+
+    /** Returns the first index from {@code startIndex} of one of {@code candidates}, or the size of {@code nodes}. */
+    static int findIndex(List<SqlNode> nodes, int startIndex, String... candidates) {
+        return IntStream.range(startIndex, nodes.size())
+                .filter(index -> matchesAt(nodes, index, candidates))
+                .findFirst()
+                .orElse(nodes.size());
+    }
+
+    boolean isGroup() {
+        return token.isAnyOf("(", "[");
+    }
+}
