@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the attempts of one query class wait on the coordinator, where that is free, instead of on every worker. The more
@@ -34,6 +35,9 @@ public final class ClassQueues {
     private final AdmissionQueue starts = new AdmissionQueue(null);
     private final AdmissionQueue runs = new AdmissionQueue(RUN_PERMIT_TIMEOUT);
     private final AdmissionQueue retries = new AdmissionQueue(RETRY_PERMIT_TIMEOUT);
+    private volatile @Nullable Retry latestRetry;
+
+    private record Retry(String user, Permit permit) {}
 
     /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts, and a small one up to {@code maxMultiplier} times as many. */
     public ClassQueues(int minRunningCount, int maxMultiplier, Duration maxWait) {
@@ -71,6 +75,14 @@ public final class ClassQueues {
         Executor backoff = CompletableFuture.delayedExecutor(MIN_BACKOFF_MILLIS + workerCount, TimeUnit.MILLISECONDS);
         Permit permit = retries.requestPermit(owner, 1);
         var _ = acceptance.exceptionallyAsync(_ -> null, backoff).thenRun(permit::close);
-        return permit.whenGranted();
+        return permit.whenGranted().thenRun(() -> latestRetry = new Retry(owner.user(), permit));
+    }
+
+    /** Each new query of the retrying user admits one more retry, because new queries would otherwise starve rejected ones. */
+    public void recordFirstAttempt(QueryOwner owner) {
+        Retry retry = latestRetry;
+        if (retry != null && retry.user().equals(owner.user())) {
+            retry.permit().close();
+        }
     }
 }

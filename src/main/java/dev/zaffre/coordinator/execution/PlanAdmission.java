@@ -57,7 +57,10 @@ final class PlanAdmission {
         Permit permit = queues.requestPermit(owner, computeCost(), workerCount);
         if (!isRecorded.getAndSet(true)) {
             controller.getClassifier().recordPlan(owner, scannedRowCount, permit);
-            var _ = permit.whenGranted().thenRun(() -> firstGrant.complete(null));
+            var _ = permit.whenGranted().thenRun(() -> {
+                firstGrant.complete(null);
+                queues.recordFirstAttempt(owner);
+            });
         }
         return permit;
     }

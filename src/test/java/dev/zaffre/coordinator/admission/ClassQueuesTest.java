@@ -1,0 +1,30 @@
+package dev.zaffre.coordinator.admission;
+
+import static dev.zaffre.coordinator.admission.Owners.createOwner;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ClassQueuesTest {
+    private static final int QUERY_COUNT = 200;
+
+    @Test
+    void newQueriesAdmitTheRetriesOfTheirOwnUserOnly() {
+        ClassQueues queues = new ClassQueues(10, 1, Duration.ofMinutes(1));
+        QueryOwner owner = createOwner("dashboards", 1);
+        List<CompletableFuture<Void>> grants = Stream.generate(
+                        () -> queues.awaitRetry(owner, 100, new CompletableFuture<>()))
+                .limit(QUERY_COUNT)
+                .toList();
+
+        grants.forEach(_ -> queues.recordFirstAttempt(createOwner("analyst", 1)));
+        assertThat(grants.getLast()).isNotDone();
+
+        grants.forEach(_ -> queues.recordFirstAttempt(owner));
+        assertThat(grants.getLast()).succeedsWithin(Duration.ofSeconds(10));
+    }
+}
