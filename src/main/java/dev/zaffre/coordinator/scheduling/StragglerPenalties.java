@@ -1,56 +1,71 @@
 package dev.zaffre.coordinator.scheduling;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The workers that interactive attempts avoid because a backup has overtaken them. A first penalty is short. It grows only
- * if the worker is overtaken again right after its return, and few workers are avoided at a time, so that the load of an
- * avoided worker cannot make others avoided in turn. Thread-safe.
+ * The workers that interactive attempts avoid because a backup has overtaken them. A first penalty lasts as long as that
+ * attempt took, which drains a backlog. It grows only if the worker is overtaken again right after its return, as a faulty
+ * one is. Few workers are avoided at a time, so that their load cannot make the others avoided in turn. Thread-safe.
  */
 public final class StragglerPenalties {
-    private static final long FIRST_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(25);
-    private static final int PENALTY_FACTOR = 4;
+    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final int PENALTY_FACTOR = 8;
     private static final int WORKERS_PER_AVOIDED_WORKER = 16;
 
-    /** A penalty is forgotten once the worker has been back for this time and for {@link #PROBATION_ATTEMPT_COUNT}. */
-    private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** The first attempts after a penalty, which can prolong it. */
+    private static final int PROBATION_ATTEMPT_COUNT = 30;
 
-    private static final int PROBATION_ATTEMPT_COUNT = 10;
+    private static final class Penalty {
+        final long durationNanos;
+        final long endNanos;
+        int laterAttemptCount;
 
-    private record Penalty(long durationNanos, long endNanos, AtomicInteger laterAttemptCount) {}
+        /** When the first attempt after the probation was placed. */
+        long probationEndNanos;
 
-    private final Map<String, Penalty> penaltiesByWorkerId = new ConcurrentHashMap<>();
+        Penalty(long durationNanos, long nowNanos) {
+            this.durationNanos = Math.min(MAX_PENALTY_NANOS, durationNanos);
+            endNanos = nowNanos + this.durationNanos;
+        }
+
+        boolean isActive(long nanos) {
+            return nanos - endNanos < 0;
+        }
+
+        boolean hasProbationEnded(long nanos) {
+            return laterAttemptCount > PROBATION_ATTEMPT_COUNT && nanos - probationEndNanos >= 0;
+        }
+    }
+
+    @GuardedBy("this")
+    private final Map<String, Penalty> penaltiesByWorkerId = new HashMap<>();
 
     /** Records that the attempt that started at {@code attemptStartNanos} ended without {@code workerId}. */
-    public void recordStraggler(String workerId, long attemptStartNanos, long nowNanos) {
-        penaltiesByWorkerId.compute(workerId, (_, previous) -> {
-            // The attempts that one stall delays count once.
-            if (previous != null && attemptStartNanos - previous.endNanos() < 0) {
-                return previous;
-            }
-            long durationNanos = previous == null
-                    ? FIRST_PENALTY_NANOS
-                    : Math.min(MAX_PENALTY_NANOS, PENALTY_FACTOR * previous.durationNanos());
-            return new Penalty(durationNanos, nowNanos + durationNanos, new AtomicInteger());
-        });
+    public synchronized void recordStraggler(String workerId, long attemptStartNanos, long nowNanos) {
+        Penalty previous = penaltiesByWorkerId.get(workerId);
+        if (previous == null || previous.hasProbationEnded(attemptStartNanos)) {
+            penaltiesByWorkerId.put(workerId, new Penalty(nowNanos - attemptStartNanos, nowNanos));
+        } else if (!previous.isActive(attemptStartNanos)) {
+            penaltiesByWorkerId.put(workerId, new Penalty(PENALTY_FACTOR * previous.durationNanos, nowNanos));
+        }
     }
 
     /** Returns the ids of the workers that the next attempt on a cluster of {@code workerCount} avoids. */
-    public List<String> selectAvoidedWorkers(int workerCount, long nowNanos) {
-        penaltiesByWorkerId
-                .values()
-                .removeIf(penalty -> nowNanos - penalty.endNanos() >= 0
-                        && penalty.laterAttemptCount().incrementAndGet() > PROBATION_ATTEMPT_COUNT
-                        && nowNanos - penalty.endNanos() > PROBATION_NANOS);
+    public synchronized List<String> selectAvoidedWorkers(int workerCount, long nowNanos) {
+        penaltiesByWorkerId.values().removeIf(penalty -> penalty.hasProbationEnded(nowNanos - MAX_PENALTY_NANOS));
+        for (Penalty penalty : penaltiesByWorkerId.values()) {
+            if (!penalty.isActive(nowNanos) && penalty.laterAttemptCount++ == PROBATION_ATTEMPT_COUNT) {
+                penalty.probationEndNanos = nowNanos;
+            }
+        }
         return penaltiesByWorkerId.entrySet().stream()
-                .filter(entry -> nowNanos - entry.getValue().endNanos() < 0)
-                .sorted(Comparator.comparingLong(entry -> -entry.getValue().durationNanos()))
+                .filter(entry -> entry.getValue().isActive(nowNanos))
+                .sorted(Comparator.comparingLong(entry -> -entry.getValue().durationNanos))
                 .limit(1 + workerCount / WORKERS_PER_AVOIDED_WORKER)
                 .map(Map.Entry::getKey)
                 .toList();
