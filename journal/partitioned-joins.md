@@ -32,11 +32,21 @@ An aggregation by the join key needs no further exchange.
 
 A left join of 60M with 12.6M rows took 1.6 s on three workers with a `worker.memory_limit` of 200 MB, and DuckDB 0.9 s with 4 GB.
 
+## Joins of any size
+
+A partition above the memory limit, or a broadcast above its limit, failed the query. Now:
+
+- A partition whose image exceeds an eighth of the memory is split 16 ways on disk, again if need be. A part that keeps 15/16 of
+  the rows is not split again: it has one key, and its image is a file.
+- `JoinDistribution` compares the two costs anywhere in a plan. A streamed result needs a build side 50 times as large, because it loses
+  its first rows' latency and the split order by which it resumes. With `LIKE` or `HAVING`, it counts on one worker only: TPC-H Q18's
+  build side is estimated at 1.5M rows and has 179, and exchanging 18M probe rows for it would be a loss.
+- A query whose image proves too large is planned again with every large join partitioned. No row has been emitted by then.
+
+Two mistakes showed with sides of ten times the memory. The dictionaries of all parts stayed allocated, so split parts now emit flat
+strings. And each split divided the frames by 16, down to two rows for each write: buffering took that test from 25 s to 5.8 s.
+
 ## Limits
 
-- Only a join below an aggregation or a top-N is partitioned. A streamed result would lose its first rows' latency, and the split
-  order by which it resumes after a failure.
-- A build side with `LIKE`, `HAVING` or another filter without statistics is broadcast. TPC-H Q18's is estimated at 1.5M rows
-  and has 179, and exchanging 18M probe rows for it would be a loss.
 - All rows of one key meet in one task, also the NULL keys of an outer or anti join.
 - It was not measured on more than three workers.

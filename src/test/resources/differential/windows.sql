@@ -45,6 +45,8 @@ SELECT flag, k, median(weight), percentile_cont(0.9) WITHIN GROUP (ORDER BY n DE
        min_by(id, n * 1000 + id), max_by(id, -id), count(*), count(DISTINCT n)
 FROM orders GROUP BY ROLLUP (flag, k);
 SELECT flag, label, median(n), quantile_cont(weight, 0.37), quantile_disc(k, 0.8), count(*), avg(price) FROM orders GROUP BY ROLLUP (flag, label);
+SELECT flag, median(k), quantile_cont(k, 0.37), quantile_disc(k, 0.8) FILTER (WHERE k > 2), count(*), avg(price) FROM facts GROUP BY flag;
+SELECT flag, median(weight), count(*) FROM facts GROUP BY ROLLUP (flag);
 SELECT median(k), count(*) FROM nothing;
 SELECT flag, max_by(id, n * 10000 + id) FROM facts GROUP BY ROLLUP (flag);
 SELECT median(k), string_agg(note, ','), max_by(k, n) FROM nothing;

@@ -140,7 +140,8 @@ public final class QueryPlanner {
         ColumnRegistry columns = new ColumnRegistry();
         UniqueKeys uniqueKeys = new UniqueKeys(recorded);
         Estimator estimator = new Estimator(recorded, columns, sharedImageRowLimit);
-        LogicalQuery query = RelationBinder.bind(generation.parser().parse(tokens, parameters), columns, uniqueKeys);
+        LogicalQuery query =
+                RelationBinder.bind(generation.parser().parse(tokens, parameters), columns, uniqueKeys, estimator);
         Relation optimized = Optimizer.optimize(query.root(), columns, estimator, uniqueKeys);
         QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());

@@ -374,10 +374,18 @@ class PlanShapeTest {
     void totalsAndPercentilesOfLargeGroupsSortNoRows() {
         assertThat(describeShape("SELECT amount / sum(amount) OVER () FROM sales"))
                 .startsWith("SOURCE: sales, LEFT, Project -> Gather");
-        assertThat(describeShape("SELECT median(amount) FROM sales GROUP BY store_id"))
+        assertThat(describeShape("SELECT median(product_id) FROM sales GROUP BY channel"))
                 .startsWith("SOURCE: sales, Partial -> Hash");
         assertThat(describeShape("SELECT max_by(amount, sale_id) FROM sales"))
                 .startsWith("SOURCE: sales, RankFilter -> Gather");
+    }
+
+    @Test
+    void tableWithAComputedKeyIsPartitionedLikeASubquery() {
+        assertThat(
+                        describeShape(
+                                "SELECT max(a.sku || b.sku) FROM product a JOIN product b ON a.product_id - 1 = b.product_id + 1"))
+                .anyMatch(fragment -> fragment.contains("PartitionedJoin"));
     }
 
     @Test

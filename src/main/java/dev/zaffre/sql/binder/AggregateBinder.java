@@ -79,7 +79,8 @@ final class AggregateBinder {
         }
         Relation rows = Relations.extend(input.relation(), arguments);
         Relation groups = orderedAggregates.aggregate(
-                hasGroupingSets() ? expandGroupingSets(rows, groupKeys, orderedAggregates.listInputs()) : rows);
+                hasGroupingSets() ? expandGroupingSets(rows, groupKeys, orderedAggregates.listInputs()) : rows,
+                context.estimator);
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> values = results.stream()
                 .map(result -> columns.assign(result, assignments))

@@ -7,6 +7,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.parser.ParsedQuery;
 import dev.zaffre.sql.parser.RewrittenSql;
 import java.time.LocalDateTime;
@@ -24,6 +25,7 @@ final class BindContext {
     final RewrittenSql source;
     final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
+    final Estimator estimator;
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
 
@@ -33,11 +35,12 @@ final class BindContext {
     private final Map<Integer, Long> seedsByLineNumber = new HashMap<>();
     private @Nullable LocalDateTime startTime;
 
-    BindContext(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
+    BindContext(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys, Estimator estimator) {
         this.source = query.source();
         this.query = query;
         this.columns = columns;
         this.uniqueKeys = uniqueKeys;
+        this.estimator = estimator;
     }
 
     /** Returns the time in UTC, which is the same throughout the query. */

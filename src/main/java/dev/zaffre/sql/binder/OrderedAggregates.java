@@ -26,10 +26,13 @@ import dev.zaffre.plan.WindowCall;
 import dev.zaffre.plan.WindowFrame;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.parser.Direction;
 import dev.zaffre.sql.parser.Operation;
 import java.util.LinkedHashMap;
@@ -40,7 +43,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The aggregates of one aggregation that read each group in an order. Windows over the groups mark the rows that decide the
@@ -53,6 +55,9 @@ final class OrderedAggregates {
 
     static final Set<String> NAMES =
             Set.copyOf(Sets.union(Sets.union(PERCENTILES, EXTREMES), Set.of("mode", "string_agg", "listagg")));
+
+    /** With fewer, counting the rows of each value takes longer than sorting them. */
+    private static final int MIN_ROWS_PER_VALUE = 4;
 
     private final ColumnRegistry columns;
     private final List<ColumnReference> groupKeys;
@@ -70,8 +75,11 @@ final class OrderedAggregates {
 
     private final boolean hasOnlyExtremes;
 
-    /** If present, the windows read distinct values instead of rows, and this column has the row count of each. */
-    private final @Nullable ColumnReference frequency;
+    /** Whether the windows can read distinct values instead of rows. */
+    private final boolean canMergeEqualRows;
+
+    /** The number of input rows that a row of the windows stands for. */
+    private final ColumnReference frequency;
 
     /** {@code names} are those of all aggregates of the aggregation. */
     OrderedAggregates(
@@ -82,9 +90,8 @@ final class OrderedAggregates {
             boolean hasDistinct) {
         hasOnlyExtremes = EXTREMES.containsAll(names);
         Set<String> orderedNames = Sets.intersection(NAMES, Set.copyOf(names));
-        frequency = !hasDistinct && !orderedNames.isEmpty() && PERCENTILES.containsAll(orderedNames)
-                ? columns.create(Type.BIGINT)
-                : null;
+        canMergeEqualRows = !hasDistinct && PERCENTILES.containsAll(orderedNames);
+        frequency = columns.create(Type.BIGINT);
         this.columns = columns;
         this.groupKeys = groupKeys;
         this.accumulators = accumulators;
@@ -140,14 +147,19 @@ final class OrderedAggregates {
     }
 
     /** Returns the groups of {@code rows} with the results of all accumulators. */
-    Relation aggregate(Relation rows) {
-        if (frequency == null) {
-            return accumulators.aggregate(addWindows(rows), groupKeys);
+    Relation aggregate(Relation rows, Estimator estimator) {
+        if (inputs.isEmpty()) {
+            return accumulators.aggregate(rows, groupKeys);
         }
         List<ColumnReference> valueKeys =
                 concatenate(groupKeys, inputs).stream().distinct().toList();
-        return accumulators.aggregateAround(
-                rows, valueKeys, frequency, this::addWindows, selectedValues.keySet(), groupKeys);
+        if (canMergeEqualRows
+                && MIN_ROWS_PER_VALUE * estimator.estimateRowCount(new Aggregate(rows, valueKeys, Map.of()))
+                        <= estimator.estimateRowCount(rows)) {
+            return accumulators.aggregateAround(
+                    rows, valueKeys, frequency, this::addWindows, selectedValues.keySet(), groupKeys);
+        }
+        return accumulators.aggregate(addWindows(new Extend(rows, Map.of(frequency, toLiteral(1)))), groupKeys);
     }
 
     private Relation addWindows(Relation rows) {
@@ -163,8 +175,8 @@ final class OrderedAggregates {
             throw createInvalidError("The fraction of a percentile must be a constant from 0 to 1");
         }
         WindowBuilder.Keys keys = new WindowBuilder.Keys(groupKeys, List.of(order));
-        ColumnReference weight = groupWindows.addArgument(
-                choose(test(ScalarFunction.IS_NOT_NULL, order.column()), frequency == null ? toLiteral(1) : frequency));
+        ColumnReference weight =
+                groupWindows.addArgument(choose(test(ScalarFunction.IS_NOT_NULL, order.column()), frequency));
         Function<WindowFrame, Expression> sumWeights = frame ->
                 groupWindows.addCall(keys, new WindowCall(WindowCall.Function.SUM, weight, frame, 0, Type.BIGINT));
         Expression count = sumWeights.apply(WindowFrame.PARTITION);

@@ -24,6 +24,7 @@ import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.parser.FunctionNames;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParsedQuery;
@@ -65,8 +66,9 @@ public final class RelationBinder {
         this.columns = context.columns;
     }
 
-    public static LogicalQuery bind(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys) {
-        BindContext context = new BindContext(query, columns, uniqueKeys);
+    public static LogicalQuery bind(
+            ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys, Estimator estimator) {
+        BindContext context = new BindContext(query, columns, uniqueKeys, estimator);
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
         Relations.checkSize(root.relation());
         return new LogicalQuery(root.relation(), root.fields(), query.columnNames(), context.isVolatile());

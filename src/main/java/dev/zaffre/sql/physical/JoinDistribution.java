@@ -45,7 +45,7 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
             return false;
         }
         Fragmenter.Options options = fragmenter.options;
-        if (join.right() instanceof Scan scan && fragmenter.estimator.shouldShareImage(scan)) {
+        if (join.right() instanceof Scan scan && fragmenter.estimator.shouldShareImage(scan) && hasStoredKeys()) {
             double imageSize = estimateImageSize((double) scan.table().rowCount());
             if (options.avoidsBroadcasts()
                     ? MAX_SIZE_ERROR_FACTOR * imageSize > options.maxImageSize()
@@ -60,6 +60,11 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
         boolean isTooLarge =
                 hasReliableEstimate() && estimateImageSize(estimateBuildRowCount()) > options.maxImageSize();
         return isTooLarge || isPartitioningFaster();
+    }
+
+    /** A computed key makes the image of a table private. */
+    private boolean hasStoredKeys() {
+        return JoinKey.list(join).stream().allMatch(key -> !key.nullSafe() && key.right() instanceof ColumnReference);
     }
 
     private boolean isPartitioningFaster() {

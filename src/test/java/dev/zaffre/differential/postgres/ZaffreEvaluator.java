@@ -21,6 +21,7 @@ import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.parser.Lexer;
 import dev.zaffre.sql.parser.Parameters;
 import dev.zaffre.sql.parser.QueryParser;
@@ -71,8 +72,12 @@ final class ZaffreEvaluator {
         columns.add(new TableColumn("a", types.getFirst(), 0, 0, null, null));
         columns.add(new TableColumn("b", types.getLast(), 0, 0, null, null));
         List<Token> tokens = Lexer.tokenize("SELECT a, b, " + sql + " FROM operands");
+        ColumnRegistry registry = new ColumnRegistry();
         LogicalQuery query = RelationBinder.bind(
-                parser.parse(tokens, Parameters.bindNulls(tokens)), new ColumnRegistry(), uniqueKeys);
+                parser.parse(tokens, Parameters.bindNulls(tokens)),
+                registry,
+                uniqueKeys,
+                new Estimator(uniqueKeys.catalog(), registry, 0));
         return Expressions.replaceColumns(
                 Decomposition.of(query.root()).inline(query.outputs().getLast()),
                 column -> new ColumnReference(query.outputs().indexOf(column), column.type()));
