@@ -164,7 +164,9 @@ final class CatalogRewriter {
                         : rewriteNode(term.getFirst(), ""));
         while (index < term.size()) {
             SqlNode node = term.get(index++);
-            if (node.token().is("::") && SystemCatalog.isType(term.get(index).token())) {
+            if (node.token().is("::")
+                    && index < term.size()
+                    && SystemCatalog.isType(term.get(index).token())) {
                 sql = new StringBuilder(recordExpansion(
                         catalog.expandCast(term.get(index++).token().text(), sql.toString())));
             } else if (node.token().is("[")) {

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A token of a catalog query, or an opening bracket with its {@code children}.
@@ -39,7 +38,10 @@ record SqlNode(Token token, String source, List<SqlNode> children) {
                         ? new Token(Token.Kind.WORD, INFORMATION_SCHEMA + "." + member.text(), token.position())
                         : member;
             }
-            if (token.isAnyOf(")", "]") && !openLists.isEmpty()) {
+            if (token.isAnyOf(")", "]")) {
+                if (openLists.isEmpty()) {
+                    throw token.createSyntaxError();
+                }
                 nodes = openLists.pop();
                 continue;
             }
@@ -77,10 +79,11 @@ record SqlNode(Token token, String source, List<SqlNode> children) {
 
     /** Returns the first index from {@code startIndex} of one of {@code candidates}, or the size of {@code nodes}. */
     static int findIndex(List<SqlNode> nodes, int startIndex, String... candidates) {
-        return IntStream.range(startIndex, nodes.size())
-                .filter(index -> matchesAt(nodes, index, candidates))
-                .findFirst()
-                .orElse(nodes.size());
+        int index = Math.min(startIndex, nodes.size());
+        while (index < nodes.size() && !matchesAt(nodes, index, candidates)) {
+            index++;
+        }
+        return index;
     }
 
     boolean isGroup() {

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.sql.parser.Token;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Reads the tokens of one statement, of which the last is END. */
 final class TokenReader {
@@ -37,7 +36,7 @@ final class TokenReader {
 
     @CanIgnoreReturnValue
     boolean acceptAnyOf(String... candidates) {
-        return Stream.of(candidates).anyMatch(this::acceptSequence);
+        return peekToken().isAnyOf(candidates) && acceptSequence(peekToken().text());
     }
 
     void expectSequence(String... sequence) {

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -178,6 +179,7 @@ class PostgresClientsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             SELECT FROM WHERE                    | 42601
+            SELECT version(), a :: ::            | 42601
             SELECT * FROM missing                | 42P01
             SELECT 1 / (quantity * 0) FROM sales | 22012
             DELETE FROM sales                    | 0A000
@@ -289,6 +291,16 @@ class PostgresClientsTest {
     }
 
     @Test
+    @EnabledIfEnvironmentVariable(
+            named = "SQLALCHEMY_PYTHON",
+            matches = ".+",
+            disabledReason = "SQLALCHEMY_PYTHON must name a Python that has sqlalchemy and psycopg")
+    void theSqlAlchemyExampleReflectsAndQueries() throws IOException {
+        assertThat(runProgram(List.of(System.getenv("SQLALCHEMY_PYTHON"), "examples/postgres_query.py", url)))
+                .isEqualTo("1 store_1\n2 store_2\n3 store_3\n");
+    }
+
+    @Test
     void catalogNamesOutsideTheCatalogStayUnchanged() throws SQLException {
         assertThat(runSql("SELECT pg_class || version FROM (SELECT 'pg_type' AS pg_class, ';version()' AS version) t"))
                 .containsExactly("pg_type;version()");
@@ -334,6 +346,10 @@ class PostgresClientsTest {
     private static String runPsql(String... commands) throws IOException {
         List<String> arguments = new ArrayList<>(List.of("psql", "--no-psqlrc", "--no-align", "--tuples-only", url));
         Stream.of(commands).forEach(command -> arguments.add("--command=" + command));
+        return runProgram(arguments);
+    }
+
+    private static String runProgram(List<String> arguments) throws IOException {
         try (InputStream output =
                 new ProcessBuilder(arguments).redirectErrorStream(true).start().getInputStream()) {
             return new String(output.readAllBytes(), UTF_8);
