@@ -31,8 +31,7 @@ final class AddWorkerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String workerId = id == null ? startLocalWorker() : id;
-        WorkerShare share =
-                writer.call(WorkerAdministration.ADD_WORKER, new WorkerChange(workerId), WriterOption.CHANGE_TIMEOUT);
+        WorkerShare share = writer.requestChange(WorkerAdministration.ADD_WORKER, new WorkerChange(workerId));
         System.out.printf(
                 "%s serves %d files (%s)%n", workerId, share.fileCount(), Units.formatSize(share.byteCount()));
         return ExitCode.OK;

@@ -58,6 +58,6 @@ final class DrainCommand implements Callable<Integer> {
     }
 
     private DrainStatus requestDrain() throws IOException {
-        return writer.call(WorkerAdministration.DRAIN_WORKER, new WorkerChange(id), WriterOption.CHANGE_TIMEOUT);
+        return writer.requestChange(WorkerAdministration.DRAIN_WORKER, new WorkerChange(id));
     }
 }

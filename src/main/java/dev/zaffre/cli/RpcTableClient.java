@@ -1,6 +1,5 @@
 package dev.zaffre.cli;
 
-import static dev.zaffre.cli.WriterOption.CHANGE_TIMEOUT;
 import static dev.zaffre.storage.TableAdministration.APPEND_ROWS;
 import static dev.zaffre.storage.TableAdministration.CHANGE_TABLE;
 import static dev.zaffre.storage.TableAdministration.DELETE_ROWS;
@@ -33,13 +32,11 @@ record RpcTableClient(URI coordinatorUrl, WriterOption writer) implements TableC
                 case REPLACE -> changeTable(new TableChange(Action.REPLACE, table, source));
                 case DROP -> changeTable(new TableChange(Action.DROP, table, null));
                 case APPEND ->
-                    toResult(writer.call(
-                            APPEND_ROWS,
-                            new Append(table, source, request.predicate(), request.requestId()),
-                            CHANGE_TIMEOUT));
+                    toResult(writer.requestChange(
+                            APPEND_ROWS, new Append(table, source, request.predicate(), request.requestId())));
                 case DELETE ->
-                    toResult(writer.call(
-                            DELETE_ROWS, new Deletion(table, requireNonNull(request.predicate())), CHANGE_TIMEOUT));
+                    toResult(writer.requestChange(
+                            DELETE_ROWS, new Deletion(table, requireNonNull(request.predicate()))));
             };
         } catch (CompletionException e) {
             throw ZaffreException.from(e);
@@ -47,7 +44,7 @@ record RpcTableClient(URI coordinatorUrl, WriterOption writer) implements TableC
     }
 
     private ChangeResult changeTable(TableChange change) throws IOException {
-        writer.call(CHANGE_TABLE, change, CHANGE_TIMEOUT);
+        writer.requestChange(CHANGE_TABLE, change);
         return ChangeResult.NO_ROWS;
     }
 

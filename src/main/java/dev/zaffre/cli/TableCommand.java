@@ -109,7 +109,7 @@ final class TableCommand {
             @Mixin WriterOption writer)
             throws IOException {
         Append request = new Append(files.tableName, files.createSource(), predicate, requestId);
-        RowCounts counts = writer.call(TableAdministration.APPEND_ROWS, request, WriterOption.CHANGE_TIMEOUT);
+        RowCounts counts = writer.requestChange(TableAdministration.APPEND_ROWS, request);
         if (counts.isRepeat()) {
             System.out.println("Nothing changed: this request was already appended to " + files.tableName + ".");
             return;
@@ -132,7 +132,7 @@ final class TableCommand {
             @Mixin WriterOption writer)
             throws IOException {
         Deletion request = new Deletion(name, predicate);
-        printDeletion(writer.call(TableAdministration.DELETE_ROWS, request, WriterOption.CHANGE_TIMEOUT), name);
+        printDeletion(writer.requestChange(TableAdministration.DELETE_ROWS, request), name);
     }
 
     @Command(name = "drop", description = "Remove a table. Its files are deleted when no query uses them.")
@@ -142,7 +142,7 @@ final class TableCommand {
     }
 
     private static void changeTable(TableChange change, WriterOption writer) throws IOException {
-        printTables(writer.call(TableAdministration.CHANGE_TABLE, change, WriterOption.CHANGE_TIMEOUT));
+        printTables(writer.requestChange(TableAdministration.CHANGE_TABLE, change));
     }
 
     private static void printDeletion(RowCounts counts, String tableName) {

@@ -8,8 +8,12 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.TableAdministration;
+import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportException;
 import dev.zaffre.transport.tls.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +22,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,7 +31,7 @@ import picocli.CommandLine.Option;
 /** The coordinator that changes tables and their placement, in a local cluster or at an address. */
 final class WriterOption {
     /** A change copies files, and a lost coordinator ends the call earlier, by its connection. */
-    static final Duration CHANGE_TIMEOUT = Duration.ofDays(1);
+    private static final Duration CHANGE_TIMEOUT = Duration.ofDays(1);
 
     @Option(names = "--state-dir", paramLabel = "DIR", description = "A local cluster; replaces --coordinator.")
     @Nullable
@@ -45,8 +51,23 @@ final class WriterOption {
     @Nullable
     Path caFile;
 
-    /** Makes one call on a new connection. */
     <H, R> R call(RequestType<H, R> type, H request, Duration timeout) throws IOException {
+        return useConnection(connection -> connection.call(type, request, timeout));
+    }
+
+    /** The error says so if the coordinator was lost after it may have received {@code request}. */
+    <H, R> R requestChange(RequestType<H, R> type, H request) throws IOException {
+        return useConnection(connection -> connection
+                .call(type, request, CHANGE_TIMEOUT)
+                .exceptionally(cause -> {
+                    ZaffreException failure = ZaffreException.from(cause);
+                    throw failure instanceof TransportException && connection.wasEstablished()
+                            ? TableAdministration.createInDoubtException(failure)
+                            : failure;
+                }));
+    }
+
+    private <R> R useConnection(Function<Connection, CompletableFuture<R>> startCall) throws IOException {
         NodeAddress address = findCoordinator();
         NodeOptions options = new NodeOptions(
                 "command-line",
@@ -59,7 +80,7 @@ final class WriterOption {
                 List.of(),
                 createConfiguration());
         try (Transport transport = new Transport(options, new Metrics())) {
-            return transport.connect(address).call(type, request, timeout).join();
+            return startCall.apply(transport.connect(address)).join();
         }
     }
 

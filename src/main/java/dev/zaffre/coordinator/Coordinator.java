@@ -62,6 +62,7 @@ public final class Coordinator implements Node {
         storage = new CoordinatorStorage(options, transport, minimumWorkerCount);
         storage.registerMetrics(metrics);
         membership = new Membership(transport, configuration, metrics, storage::isDrained);
+        storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
         DistributedEngine engine =
                 new DistributedEngine(transport, host, membership, storage, lookups, configuration, metrics);

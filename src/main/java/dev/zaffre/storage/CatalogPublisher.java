@@ -173,8 +173,7 @@ final class CatalogPublisher {
                                 .withoutChanges(change -> change.id() == changeId));
             });
         } catch (ZaffreException e) {
-            throw new ZaffreException(
-                    e.getCode(), "The change is not confirmed, but may take effect. " + e.getMessage(), e);
+            throw TableAdministration.createInDoubtException(e);
         }
         if (!isOpen.get()) {
             throw new ZaffreException(

@@ -17,7 +17,9 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 
 /** The tables as one coordinator knows them, and which workers hold their files. */
 public final class CoordinatorStorage implements AutoCloseable {
@@ -88,6 +90,10 @@ public final class CoordinatorStorage implements AutoCloseable {
      */
     public long getPlacementVersion() {
         return holdings.getChangeCount() + pins.getChangeCount();
+    }
+
+    public void setFailureDetector(Supplier<Set<String>> unresponsiveWorkerIds) {
+        holdings.setFailureDetector(unresponsiveWorkerIds);
     }
 
     /** Returns whether new queries should avoid the worker, because it stops when the earlier ones have ended. */

@@ -60,7 +60,12 @@ final class RewriteCalls {
         Manifest.Entry last = request.inputs().getLast();
         ZaffreException failure =
                 new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No live worker has a copy of " + last.name());
-        for (Worker holder : listHolders(request.inputs())) {
+        Set<String> unresponsiveIds = holdings.listUnresponsiveWorkerIds();
+        List<Worker> responsive = workers.stream()
+                .filter(worker -> !unresponsiveIds.contains(worker.id()))
+                .toList();
+        List<Worker> targets = responsive.size() >= last.workerIds().size() ? responsive : workers;
+        for (Worker holder : listHolders(request.inputs(), unresponsiveIds)) {
             try {
                 Outputs outputs = workerCalls
                         .callWorkers(List.of(holder), FileRewriter.REWRITE_FILES, _ -> request)
@@ -70,7 +75,7 @@ final class RewriteCalls {
                 return new Outputs(
                         outputs.isUnchanged(),
                         workerCalls.storeReplicas(
-                                assigned, workers, _ -> List.of(holder.report().address())));
+                                assigned, targets, _ -> List.of(holder.report().address())));
             } catch (ZaffreException e) {
                 failure = e;
             }
@@ -78,14 +83,15 @@ final class RewriteCalls {
         throw failure;
     }
 
-    /** The first assigned worker comes first, because the first copies are spread evenly. */
-    private List<Worker> listHolders(List<Manifest.Entry> inputs) {
+    /** Among the responsive workers, the first assigned one comes first, because the first copies are spread evenly. */
+    private List<Worker> listHolders(List<Manifest.Entry> inputs, Set<String> unresponsiveIds) {
         Manifest.Entry last = inputs.getLast();
         return holdings.listHolders(last.fileId()).stream()
                 .filter(worker -> inputs.stream()
                         .allMatch(input -> holdings.getHolders(input.fileId()).contains(worker.id())))
-                .sorted(Comparator.comparing(
-                        worker -> !worker.id().equals(last.workerIds().getFirst())))
+                .sorted(Comparator.comparing((Worker worker) -> unresponsiveIds.contains(worker.id()))
+                        .thenComparing(
+                                worker -> !worker.id().equals(last.workerIds().getFirst())))
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.util.List;
@@ -86,4 +87,12 @@ public final class TableAdministration {
             int replicaCount,
             int liveReplicaCount,
             @Nullable String failure) {}
+
+    /** Returns the error of a change whose outcome is unknown after {@code failure}. */
+    public static ZaffreException createInDoubtException(ZaffreException failure) {
+        return new ZaffreException(
+                failure.getCode(),
+                "The change is not confirmed, but may take effect. " + failure.getMessage(),
+                failure);
+    }
 }

@@ -80,6 +80,11 @@ public final class Connection {
         return result;
     }
 
+    /** Returns whether the handshake has succeeded. Until then, the peer has received no message. */
+    public boolean wasEstablished() {
+        return peer != null;
+    }
+
     /** Returns whether the connection is connecting or connected. */
     public boolean isOpen() {
         return closeReason.get() == null;

@@ -15,12 +15,14 @@ import dev.zaffre.transport.SilenceTimer;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +59,13 @@ public final class Membership {
     /** Returns the joined workers, suspected ones included, in the order of their ids. */
     public List<WorkerSession> listWorkers() {
         return List.copyOf(sessionsById.values());
+    }
+
+    public Set<String> listUnresponsiveWorkerIds() {
+        return listWorkers().stream()
+                .filter(worker -> !worker.isResponsive())
+                .map(WorkerSession::getId)
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether any worker is connected and not suspected. */

@@ -27,7 +27,7 @@ public final class FileTransfer {
     private static final RequestType<ReadRequest, Empty> READ =
             new RequestType<>("storage.read", ReadRequest.class, Empty.class);
     private static final int RANGE_SIZE = 16 * DataFile.BLOCK_SIZE;
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** The response has {@link #RANGE_SIZE} bytes, unless the file ends first. */
     record ReadRequest(String name, long offset) {}

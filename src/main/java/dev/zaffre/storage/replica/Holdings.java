@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class Holdings {
 
     private final AtomicLong changeCount = new AtomicLong();
     private final LongPredicate isReferenced;
+    private volatile Supplier<Set<String>> unresponsiveWorkerIds = Set::of;
 
     /** {@code isReferenced} tells the files of the tables in use from those that an import is still storing. */
     public Holdings(LongPredicate isReferenced) {
@@ -86,6 +88,15 @@ public final class Holdings {
     /** Returns the workers in the order of their ids. */
     public synchronized List<Worker> listWorkers() {
         return List.copyOf(workers.values());
+    }
+
+    /** Returns the connected workers that are silent or cut off from other workers. */
+    public Set<String> listUnresponsiveWorkerIds() {
+        return unresponsiveWorkerIds.get();
+    }
+
+    public void setFailureDetector(Supplier<Set<String>> detector) {
+        unresponsiveWorkerIds = detector;
     }
 
     public synchronized @Nullable Worker findWorker(String workerId) {

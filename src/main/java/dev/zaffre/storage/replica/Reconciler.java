@@ -118,10 +118,13 @@ public final class Reconciler {
 
     /** Blocks until the files are stored durably, and the coordinators that respond know it. */
     public void copyFiles(List<FileCopy> copies) throws IOException {
+        // The fewer the files, the less it costs the coordinator to choose another worker.
+        long deadlineNanos = System.nanoTime()
+                + FileTransfer.TIMEOUT.multipliedBy(copies.size()).toNanos();
         List<CompletableFuture<Optional<IOException>>> results;
         try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_COPY_COUNT)) {
             results = copies.stream()
-                    .map(copy -> CompletableFuture.supplyAsync(() -> copyWithRetries(copy), executor))
+                    .map(copy -> CompletableFuture.supplyAsync(() -> copyWithRetries(copy, deadlineNanos), executor))
                     .toList();
         }
         Optional<IOException> failure = results.stream()
@@ -233,9 +236,11 @@ public final class Reconciler {
     }
 
     /** No later round repeats a copy of a table change, and one slow source among many must not fail the change. */
-    private Optional<IOException> copyWithRetries(FileCopy copy) {
+    private Optional<IOException> copyWithRetries(FileCopy copy, long deadlineNanos) {
         Optional<IOException> failure = tryCopyFile(copy, UNLIMITED_RATE);
-        for (int retry = 0; retry < COPY_RETRY_COUNT && failure.isPresent(); retry++) {
+        for (int retry = 0;
+                retry < COPY_RETRY_COUNT && failure.isPresent() && System.nanoTime() - deadlineNanos < 0;
+                retry++) {
             LockSupport.parkNanos(COPY_RETRY_DELAY.toNanos());
             failure = tryCopyFile(copy, UNLIMITED_RATE);
         }
