@@ -182,12 +182,16 @@ final class AttemptRace {
     /** Without a new straggler, the rows of every scan have arrived, and some consumer is late. */
     private boolean tryHedge(Set<Integer> stragglers) {
         Set<Integer> replaced = replacedByAttempt.getLast();
-        int newCount = Sets.difference(stragglers, replaced).size();
-        if (newCount == 0) {
+        Set<Integer> newStragglers = Sets.difference(stragglers, replaced);
+        if (newStragglers.isEmpty()) {
             return tryMoveConsumers();
         }
-        return newCount <= 1 + cluster.getWorkers(PRIMARY).cardinality() / WORKERS_PER_STRAGGLER
-                && tryStartBackup(Sets.union(replaced, stragglers));
+        if (newStragglers.size() > 1 + cluster.getWorkers(PRIMARY).cardinality() / WORKERS_PER_STRAGGLER) {
+            return false;
+        }
+        // If the replicas of a replaced worker are late too, the last backup may have replaced the wrong one.
+        return tryStartBackup(Sets.union(replaced, newStragglers))
+                || (!replaced.isEmpty() && (tryMoveConsumers() || tryStartBackup(newStragglers)));
     }
 
     private boolean tryMoveConsumers() {

@@ -1,0 +1,59 @@
+# Hedging and partial retry
+
+Problem: every query waited for every worker, and any failure repeated the whole attempt. One of eight workers that was
+stopped for 300 ms in every 400 raised the dashboards' p99 from 67 to 340 ms.
+
+All figures are from one shared host, whose other load moves them by 20% or more.
+
+## Who chooses the alternative
+
+| option | verdict |
+| --- | --- |
+| Each consumer buffers the alternatives of each input and commits one | Not built. It is cheapest for a scan below the root, but D2 and D4 end in a task on a worker, trees have relays, and the consumers of a shuffle must agree. Each of those needs retained output and a protocol of its own |
+| A second attempt from the start | Not built. It repeats every scan |
+| A second attempt that replays the first one's retained output | Chosen. One rule derives it for any layout, only the coordinator decides, and one compare-and-set at the root commits. It repeats the fixed cost of the workers that replay, and a shuffle's second half |
+
+The response to a start used to gate the root task. It now says that the scans have ended, so finding stragglers adds no
+message to a punctual query.
+
+End markers cannot list 7M split ids, so they carry a count and a sum of hashes. The hash of id `i` is `mix(i + 1) - mix(i)`,
+which makes the expected sum of a whole table one subtraction.
+
+## Hedging against choosing replicas by latency
+
+`benchmarks/slow-worker.sh`, 80 dashboards/s, 16M sales, eight workers, everything on four cores; p99 in ms of 10 s, three
+alternating runs. c5c732c has the switch for the middle two rows, which the next commit removes.
+
+| policy | undisturbed | one worker stopped |
+| --- | --- | --- |
+| Neither | 67, 70, 65 | 356, 336, 334 |
+| Backups alone | 95, 76, 61 | 389, 397, 330 |
+| Avoiding a late worker alone | 120, 63, 74 | 327, 120, 161 |
+| Both | 119, 69, 73 | 90, 91, 74 |
+| Both, with the final penalties and no aggregate cache (neither: 65 and 350) | 71, 40, 68 | 80, 56, 61 |
+
+Backups alone fail because three queries in four are late, far beyond any budget. Avoidance alone pays a whole stall each
+time that it tries the worker again. Together, backups make those trials cheap.
+
+Undisturbed, 0 to 2.6% of the queries had a backup, which costs less than a query. Worker CPU varied more than that between runs.
+A smaller fan-out was not compared.
+
+## What went wrong
+
+| finding | change |
+| --- | --- |
+| `saturation` on three one-thread workers: 1,330 to 1,390 dashboards/s, against 1,670 to 1,930 without hedging. A penalty began at 100 ms and grew after any lateness within 1 s, and at saturation some worker always has a backlog | The first penalty is the late attempt's duration, and only the next 30 attempts can prolong it, because a drained worker is fast and a faulty one is not. Then 960, 1,570 and 1,940, against 1,170, 1,720 and 1,720 in the next run |
+| 500 workers in five processes that were short of heap: failures started 1,215 backups, and none committed | Backups after failures are budgeted too |
+| A worker that reached only its coordinator acknowledged its scans, and D2 and D4 waited 5 s | Consumers name the producers that they have no message from |
+| A silent worker kept its splits while their replica was merely avoided | Silent ranks below avoided |
+
+The detector of [large clusters](large-clusters.md), which needed a sixfold slowdown, is removed.
+
+## Fixed costs
+
+Profiles at 200 dashboards/s on eight workers are flat. On a worker, starting an attempt is 20%: creating operators 7,
+decoding 4, choosing splits 3 and the layout 2. On the coordinator, running attempts is 17%, planning 11%, and system calls and
+thread wake-ups 30%. None of that was reduced.
+
+Every node kept each finished attempt's stream table for 30 s. Dropping it after the last end marker took the survivor space from
+3 or 4 MB to 1 or 2; the pauses varied too much to show a gain.
