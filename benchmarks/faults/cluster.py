@@ -1,7 +1,5 @@
-"""A cluster whose nodes each have a network namespace and a tmpfs, deployed as docs/deployment.md describes.
-
-The process must be root in private network and mount namespaces, whose end removes everything that is set up here.
-"""
+"""A cluster whose nodes each have a network namespace and a tmpfs, deployed as docs/deployment.md describes."""
+import os
 import secrets
 import ssl
 import subprocess
@@ -79,6 +77,9 @@ class Cluster:
         )
 
     def create_machines(self):
+        """First moves this process to private namespaces, so that the host sees no mount or link, and the exit removes all."""
+        os.unshare(os.CLONE_NEWNET | os.CLONE_NEWNS)
+        run_command(*"mount --make-rprivate /".split())
         run_command(*"mount -t tmpfs tmpfs /run".split())
         commands = ["link set lo up", "link add switch up type bridge", f"address add {SUBNET}.1/24 dev switch"]
         for node in self.nodes:

@@ -1,7 +1,7 @@
-#!/usr/bin/env -S unshare --net --mount python3
+#!/usr/bin/env python3
 """Runs `zaffre bench faults` beside partitions, full disks and damaged files, and checks the history.
 
-It needs root, `ip` and `openssl`. Options that are not listed here go to `bench faults`.
+It needs root, Python 3.12, `ip` and `openssl`. Options that are not listed here go to `bench faults`.
 """
 import argparse
 import datetime
