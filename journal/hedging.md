@@ -46,6 +46,7 @@ A smaller fan-out was not compared.
 | 500 workers in five processes that were short of heap: failures started 1,215 backups, and none committed | Backups after failures are budgeted too |
 | A worker that reached only its coordinator acknowledged its scans, and D2 and D4 waited 5 s | Consumers name the producers that they have no message from |
 | A silent worker kept its splits while their replica was merely avoided | Silent ranks below avoided |
+| A suspected connection between workers stayed in use, so queries retried up to 21 times in the 4 s after a partition had ended | New attempts open another connection |
 
 The detector of [large clusters](large-clusters.md), which needed a sixfold slowdown, is removed.
 

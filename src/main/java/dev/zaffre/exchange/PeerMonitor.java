@@ -42,12 +42,14 @@ public final class PeerMonitor {
 
     private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
     private final Map<Connection, Activity> activities = new ConcurrentHashMap<>();
+    private final Transport transport;
     private final Duration minTimeout;
     private final Duration longTimeout;
     private final Duration closeTimeout;
     private volatile long lastTimeoutNanos = System.nanoTime() - BACKOFF_NANOS;
 
     public PeerMonitor(Transport transport, Duration minTimeout, Duration leaseTimeout) {
+        this.transport = transport;
         this.minTimeout = Collections.max(List.of(minTimeout, TICK.multipliedBy(2L * SILENT_TICKS_BEFORE_PING)));
         longTimeout = this.minTimeout.multipliedBy(LONG_TIMEOUT_FACTOR);
         closeTimeout = Collections.max(List.of(longTimeout, leaseTimeout));
@@ -76,7 +78,7 @@ public final class PeerMonitor {
     private void countTick() {
         Set<Connection> watched = new HashSet<>();
         watches.forEach(watch -> watched.add(watch.connection()));
-        // Its attempts may have ended, and it must not stay open for later ones.
+        // A suspected connection is closed also if its attempts have ended.
         activities.forEach((connection, activity) -> {
             if (activity.isSuspected && connection.isOpen()) {
                 watched.add(connection);
@@ -106,6 +108,8 @@ public final class PeerMonitor {
             connection.close("no response to a ping within " + closeTimeout.toMillis() + " ms");
         } else if (activity.isSuspected || activity.silence.compareTo(getTimeout(activity)) >= 0) {
             activity.isSuspected = true;
+            // After a partition ends, TCP may wait seconds for its next retransmission.
+            transport.retireConnection(connection);
             lastTimeoutNanos = System.nanoTime();
             watches.stream()
                     .filter(watch -> watch.connection().equals(connection))

@@ -19,6 +19,8 @@ final class ConnectionRegistry {
     private final Set<Connection> inboundConnections = ConcurrentHashMap.newKeySet();
     private final Map<NodeAddress, Connection> outboundConnections = new ConcurrentHashMap<>();
 
+    private final Set<Connection> retiredConnections = ConcurrentHashMap.newKeySet();
+
     /** Returns the open connection to {@code address}, which is then safe from the next sweeps, or a new one. */
     Connection getOrConnect(NodeAddress address, Function<NodeAddress, Connection> connector) {
         Connection cached = outboundConnections.get(address);
@@ -27,6 +29,12 @@ final class ConnectionRegistry {
         }
         return outboundConnections.compute(
                 address, (_, current) -> current != null && current.tryMarkUsed() ? current : connector.apply(address));
+    }
+
+    void retireOutbound(Connection connection) {
+        if (outboundConnections.values().remove(connection)) {
+            retiredConnections.add(connection);
+        }
     }
 
     void addInbound(Connection connection) {
@@ -45,6 +53,8 @@ final class ConnectionRegistry {
     }
 
     void sweepConnections() {
+        retiredConnections.forEach(connection -> connection.closeIfIdle(MAX_IDLE_SWEEP_COUNT));
+        retiredConnections.removeIf(connection -> !connection.isOpen());
         inboundConnections.forEach(Connection::sendKeepAliveIfHeld);
         outboundConnections.forEach((address, connection) -> {
             connection.closeIfIdle(MAX_IDLE_SWEEP_COUNT);
@@ -55,6 +65,7 @@ final class ConnectionRegistry {
     }
 
     void closeAll(String reason) {
+        retiredConnections.forEach(connection -> connection.close(reason));
         inboundConnections.forEach(connection -> connection.close(reason));
         outboundConnections.values().forEach(connection -> connection.close(reason));
     }

@@ -128,6 +128,11 @@ public final class Transport implements AutoCloseable {
         batches.flushLinks();
     }
 
+    /** Makes {@link #connect} open a new connection in place of {@code connection}, which stays open for its users. */
+    public void retireConnection(Connection connection) {
+        connections.retireOutbound(connection);
+    }
+
     public boolean isClosed() {
         return isClosed;
     }

@@ -35,8 +35,9 @@ class PeerMonitorTest {
     void closesTheConnectionToAPeerThatNeverAnswers() {
         Connection connection = watchPeer(new CompletableFuture<>());
 
+        assertThat(isOpenAtSuspicion.join()).isTrue();
+        assertThat(sender.connect(peer.getAddress())).isNotSameAs(connection);
         loss.join();
-        assertThat(isOpenAtSuspicion).isCompletedWithValue(true);
 
         assertThat(connection.createCloseException()).hasMessageContaining("no response to a ping");
     }
