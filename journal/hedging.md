@@ -48,6 +48,9 @@ A smaller fan-out was not compared.
 | A silent worker kept its splits while their replica was merely avoided | Silent ranks below avoided |
 | A suspected connection between workers stayed in use, so queries retried up to 21 times in the 4 s after a partition had ended | New attempts open another connection |
 
+With four workers cut off from their peers in turn, 6 s apart, some D2 and D4 still took 5.5 s in two of the four partitions.
+The cause is not known.
+
 The detector of [large clusters](large-clusters.md), which needed a sixfold slowdown, is removed.
 
 ## Fixed costs

@@ -33,7 +33,8 @@ dropped the repeated ones. Moving the whole limit into the sink would save decod
 A limit cuts splits short, so such a plan repeats finished splits too.
 
 A subquery that runs again gives its rows in another order, which changes the order of a key's matches. A frame that ended
-among them failed 1 of 2 such queries in one run. A retry now keeps the images whose sources are alive; the loss of the builder remains.
+among them failed 1 of 2 such queries in one run. A retry now keeps the images whose sources are alive, but that
+case failed again afterwards, probably because the lost worker was the builder.
 
 A pause of 1.5 s used to fail a sort with ties, because every ordered result moved on suspicion. Only results that
 are certain to resume move now. The price: a sorted export, or one with lookups, waits for the 10 s lease after a power loss.
