@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  */
 public record SubqueryBounds(
         IntFunction<List<ColumnBounds>> boundsOfImage, ToLongFunction<PlanNode.Scan> candidateCounter) {
-    /** A filter that skips fewer splits may cost more than it saves. */
+    /** A range that skips fewer splits may cost more than it saves. */
     private static final double MAX_RETAINED_FRACTION = 0.9;
 
     public QueryPlan narrowScans(QueryPlan plan) {
@@ -67,7 +67,8 @@ public record SubqueryBounds(
                 Expressions.combineConjuncts(Relations.concatenate(implied, Expressions.splitConjuncts(scan.filter())));
         PlanNode.Scan narrowed =
                 new PlanNode.Scan(scan.tableName(), scan.tableVersion(), scan.columns(), filter, scan.outputs());
-        if (candidateCounter.applyAsLong(narrowed) > MAX_RETAINED_FRACTION * candidateCounter.applyAsLong(scan)) {
+        boolean hasEquality = implied.stream().anyMatch(test -> test instanceof Call call && call.function() == ScalarFunction.EQUAL);
+        if (!hasEquality && candidateCounter.applyAsLong(narrowed) > MAX_RETAINED_FRACTION * candidateCounter.applyAsLong(scan)) {
             return fragment;
         }
         return new Fragment(
@@ -170,6 +171,7 @@ public record SubqueryBounds(
         }
         Stream<Expression> filters = switch (comparison.function()) {
             case EQUAL ->
+                bounds.getFirst().equals(bounds.getLast()) ? Stream.of(Scalars.test(ScalarFunction.EQUAL, value, bounds.getFirst())) :
                 Stream.of(
                         Scalars.test(ScalarFunction.GREATER_THAN_OR_EQUAL, value, bounds.getFirst()),
                         Scalars.test(ScalarFunction.LESS_THAN_OR_EQUAL, value, bounds.getLast()));

@@ -29,6 +29,7 @@ public final class WarmUpDataset {
                     + " WHERE r.kind = 'kind #' GROUP BY 1, 2 ORDER BY 4 DESC, 1 LIMIT 1000",
             "SELECT d.kind, f.kind, sum(f.code), avg(f.price), max(f.day) FROM fact f JOIN dimension d ON f.reference = d.id"
                     + " WHERE f.code > # GROUP BY 1, 2",
+            "SELECT kind, max(moment), sum(price * code) FROM fact WHERE moment > TIMESTAMP '1970-01-01 00:2#:00' GROUP BY 1",
             "SELECT f.id, f.moment, f.code, d.name, d.kind, r.kind, f.price FROM fact f JOIN dimension d ON f.reference = d.id"
                     + " LEFT JOIN remote r ON f.other = r.id WHERE f.code >= # ORDER BY f.price DESC, f.id",
             "SELECT f.id, d.name FROM fact f JOIN (SELECT id, name FROM dimension WHERE code + 1 > # LIMIT 100000) d"
@@ -56,7 +57,8 @@ public final class WarmUpDataset {
                 ofLong("code", INTEGER, row -> random.getInt(row, 997) % 20),
                 ofLong("price", createDecimalType(12, 2), row -> random.getInt(3 * row, 200_000)),
                 ofLong("day", DATE, row -> row / 5_000),
-                ofLong("moment", TIMESTAMP_MICROS, row -> row * 1_000_000),
+                // Its values are too wide for the kernels with 32-bit lanes.
+                ofLong("moment", TIMESTAMP_MICROS, row -> random.getInt(7 * row, 2_000_000_000)),
                 ofString("kind", row -> "kind " + random.getInt(5 * row, 30)),
                 ofString("name", row -> "name number " + row));
         writeTable(new GeneratedTable("fact", columns.subList(0, 8)), FACT_ROW_COUNT, dataDirectory);
