@@ -37,7 +37,7 @@ public final class ClassQueues {
     private final AdmissionQueue retries = new AdmissionQueue(RETRY_PERMIT_TIMEOUT);
     private volatile @Nullable Retry latestRetry;
 
-    private record Retry(String user, Permit permit) {}
+    private record Retry(QueryOwner owner, Permit permit) {}
 
     /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts, and a small one up to {@code maxMultiplier} times as many. */
     public ClassQueues(int minRunningCount, int maxMultiplier, Duration maxWait) {
@@ -75,13 +75,13 @@ public final class ClassQueues {
         Executor backoff = CompletableFuture.delayedExecutor(MIN_BACKOFF_MILLIS + workerCount, TimeUnit.MILLISECONDS);
         Permit permit = retries.requestPermit(owner, 1);
         var _ = acceptance.exceptionallyAsync(_ -> null, backoff).thenRun(permit::close);
-        return permit.whenGranted().thenRun(() -> latestRetry = new Retry(owner.user(), permit));
+        return permit.whenGranted().thenRun(() -> latestRetry = new Retry(owner, permit));
     }
 
-    /** Each new query of the retrying user admits one more retry, because new queries would otherwise starve rejected ones. */
+    /** Each new query of the retrying application admits one more retry, because new queries would otherwise starve rejected ones. */
     public void recordFirstAttempt(QueryOwner owner) {
         Retry retry = latestRetry;
-        if (retry != null && retry.user().equals(owner.user())) {
+        if (retry != null && retry.owner().user().equals(owner.user()) && retry.owner().application() == owner.application()) {
             retry.permit().close();
         }
     }

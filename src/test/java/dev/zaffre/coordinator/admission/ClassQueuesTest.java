@@ -13,7 +13,7 @@ class ClassQueuesTest {
     private static final int QUERY_COUNT = 200;
 
     @Test
-    void newQueriesAdmitTheRetriesOfTheirOwnUserOnly() {
+    void newQueriesAdmitTheRetriesOfTheirOwnApplicationOnly() {
         ClassQueues queues = new ClassQueues(10, 1, Duration.ofMinutes(1));
         QueryOwner owner = createOwner("dashboards", 1);
         List<CompletableFuture<Void>> grants = Stream.generate(
@@ -22,6 +22,7 @@ class ClassQueuesTest {
                 .toList();
 
         grants.forEach(_ -> queues.recordFirstAttempt(createOwner("analyst", 1)));
+        grants.forEach(_ -> queues.recordFirstAttempt(createOwner("dashboards", 2)));
         assertThat(grants.getLast()).isNotDone();
 
         grants.forEach(_ -> queues.recordFirstAttempt(owner));
