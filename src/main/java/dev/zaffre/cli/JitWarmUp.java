@@ -1,5 +1,7 @@
 package dev.zaffre.cli;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import dev.zaffre.bench.data.WarmUpDataset;
 import dev.zaffre.cli.cluster.Directories;
 import dev.zaffre.cli.cluster.EmbeddedCluster;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * Loads and compiles the engine before a node joins its cluster, by running queries on a private cluster inside this
@@ -27,6 +30,7 @@ import java.util.function.IntPredicate;
  */
 final class JitWarmUp {
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(40);
 
     private static final Map<String, String> SETTINGS = Map.of(
             "node.cpu_count", "2",
@@ -45,10 +49,15 @@ final class JitWarmUp {
 
     private JitWarmUp() {}
 
-    /** Runs for about {@code duration} in {@code directory}, which it replaces and then deletes. */
+    /** Runs for {@code duration} after its first query, in {@code directory}, which it replaces and then deletes. */
     static void run(Path directory, Duration duration) throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + duration.toNanos();
-        runWhile(directory, _ -> System.nanoTime() - deadlineNanos < 0);
+        Stopwatch setupTime = Stopwatch.createStarted();
+        Supplier<Stopwatch> queryTime = Suppliers.memoize(Stopwatch::createStarted);
+        runWhile(
+                directory,
+                succeededCount -> succeededCount == 0
+                        ? setupTime.elapsed().compareTo(SETUP_TIMEOUT) < 0
+                        : queryTime.get().elapsed().compareTo(duration) < 0);
     }
 
     /** Runs while {@code shouldContinue} accepts the number of queries that have succeeded. */

@@ -21,13 +21,13 @@ public final class NodeSettings {
                     .getTotalMemorySize());
     public static final Setting<Duration> WARM_UP = new Setting<>(
             "node.warm_up",
-            "How long a coordinator or worker runs synthetic queries before it joins. "
-                    + "Default: 30s divided by its cores, and at least 8s; 0 if it shares a machine and has fewer than 4 cores.",
+            "How long a coordinator or worker runs synthetic queries before it joins, after several seconds of setup. "
+                    + "Default: 20s divided by its cores, and at least 5s; 0 if it shares a machine and has fewer than 4 cores.",
             Units::parseDuration,
             configuration -> Duration.ofSeconds(
                     configuration.get(CPU_COUNT)
                                     >= Math.min(4, Runtime.getRuntime().availableProcessors())
-                            ? Math.max(8, 30 / configuration.get(CPU_COUNT))
+                            ? Math.max(5, 20 / configuration.get(CPU_COUNT))
                             : 0));
     public static final Setting<Duration> SHUTDOWN_TIMEOUT = Setting.ofDuration(
             "node.shutdown_timeout",

@@ -67,8 +67,11 @@ public record SubqueryBounds(
                 Expressions.combineConjuncts(Relations.concatenate(implied, Expressions.splitConjuncts(scan.filter())));
         PlanNode.Scan narrowed =
                 new PlanNode.Scan(scan.tableName(), scan.tableVersion(), scan.columns(), filter, scan.outputs());
-        boolean hasEquality = implied.stream().anyMatch(test -> test instanceof Call call && call.function() == ScalarFunction.EQUAL);
-        if (!hasEquality && candidateCounter.applyAsLong(narrowed) > MAX_RETAINED_FRACTION * candidateCounter.applyAsLong(scan)) {
+        boolean hasEquality =
+                implied.stream().anyMatch(test -> test instanceof Call call && call.function() == ScalarFunction.EQUAL);
+        if (!hasEquality
+                && candidateCounter.applyAsLong(narrowed)
+                        > MAX_RETAINED_FRACTION * candidateCounter.applyAsLong(scan)) {
             return fragment;
         }
         return new Fragment(
@@ -171,10 +174,11 @@ public record SubqueryBounds(
         }
         Stream<Expression> filters = switch (comparison.function()) {
             case EQUAL ->
-                bounds.getFirst().equals(bounds.getLast()) ? Stream.of(Scalars.test(ScalarFunction.EQUAL, value, bounds.getFirst())) :
-                Stream.of(
-                        Scalars.test(ScalarFunction.GREATER_THAN_OR_EQUAL, value, bounds.getFirst()),
-                        Scalars.test(ScalarFunction.LESS_THAN_OR_EQUAL, value, bounds.getLast()));
+                bounds.getFirst().equals(bounds.getLast())
+                        ? Stream.of(Scalars.test(ScalarFunction.EQUAL, value, bounds.getFirst()))
+                        : Stream.of(
+                                Scalars.test(ScalarFunction.GREATER_THAN_OR_EQUAL, value, bounds.getFirst()),
+                                Scalars.test(ScalarFunction.LESS_THAN_OR_EQUAL, value, bounds.getLast()));
             case GREATER_THAN, GREATER_THAN_OR_EQUAL ->
                 Stream.of(Scalars.test(comparison.function(), value, bounds.getFirst()));
             case LESS_THAN, LESS_THAN_OR_EQUAL ->

@@ -81,7 +81,9 @@ public final class ClassQueues {
     /** Each new query of the retrying application admits one more retry, because new queries would otherwise starve rejected ones. */
     public void recordFirstAttempt(QueryOwner owner) {
         Retry retry = latestRetry;
-        if (retry != null && retry.owner().user().equals(owner.user()) && retry.owner().application() == owner.application()) {
+        if (retry != null
+                && retry.owner().user().equals(owner.user())
+                && retry.owner().application() == owner.application()) {
             retry.permit().close();
         }
     }
