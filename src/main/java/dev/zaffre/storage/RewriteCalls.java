@@ -1,5 +1,8 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.sql.logical.Relation.Scan;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
@@ -61,10 +64,6 @@ final class RewriteCalls {
         ZaffreException failure =
                 new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No live worker has a copy of " + last.name());
         Set<String> unresponsiveIds = holdings.listUnresponsiveWorkerIds();
-        List<Worker> responsive = workers.stream()
-                .filter(worker -> !unresponsiveIds.contains(worker.id()))
-                .toList();
-        List<Worker> targets = responsive.size() >= last.workerIds().size() ? responsive : workers;
         for (Worker holder : listHolders(request.inputs(), unresponsiveIds)) {
             try {
                 Outputs outputs = workerCalls
@@ -75,12 +74,26 @@ final class RewriteCalls {
                 return new Outputs(
                         outputs.isUnchanged(),
                         workerCalls.storeReplicas(
-                                assigned, targets, _ -> List.of(holder.report().address())));
+                                assigned, preferResponsive(workers, last.workerIds().size()), _ -> listSources(holder, unresponsiveIds)));
             } catch (ZaffreException e) {
                 failure = e;
             }
         }
         throw failure;
+    }
+
+    private List<Worker> preferResponsive(List<Worker> workers, int replicaCount) {
+        Set<String> unresponsiveIds = holdings.listUnresponsiveWorkerIds();
+        List<Worker> responsive = workers.stream().filter(worker -> !unresponsiveIds.contains(worker.id())).toList();
+        return responsive.size() >= replicaCount ? responsive : workers;
+    }
+
+    /** Throws if {@code holder} has become unresponsive, because other receivers would then fail too. */
+    private List<NodeAddress> listSources(Worker holder, Set<String> initiallyUnresponsiveIds) {
+        if (Sets.difference(holdings.listUnresponsiveWorkerIds(), initiallyUnresponsiveIds).contains(holder.id())) {
+            throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, holder.id() + " is unreachable; no table was changed");
+        }
+        return List.of(holder.report().address());
     }
 
     /** Among the responsive workers, the first assigned one comes first, because the first copies are spread evenly. */
