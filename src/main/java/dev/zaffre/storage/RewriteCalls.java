@@ -1,11 +1,10 @@
 package dev.zaffre.storage;
 
-import dev.zaffre.common.NodeAddress;
-import dev.zaffre.sql.logical.Relation.Scan;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.FileRewriter.Outputs;
@@ -74,7 +73,9 @@ final class RewriteCalls {
                 return new Outputs(
                         outputs.isUnchanged(),
                         workerCalls.storeReplicas(
-                                assigned, preferResponsive(workers, last.workerIds().size()), _ -> listSources(holder, unresponsiveIds)));
+                                assigned,
+                                preferResponsive(workers, last.workerIds().size()),
+                                _ -> listSources(holder, unresponsiveIds)));
             } catch (ZaffreException e) {
                 failure = e;
             }
@@ -84,14 +85,18 @@ final class RewriteCalls {
 
     private List<Worker> preferResponsive(List<Worker> workers, int replicaCount) {
         Set<String> unresponsiveIds = holdings.listUnresponsiveWorkerIds();
-        List<Worker> responsive = workers.stream().filter(worker -> !unresponsiveIds.contains(worker.id())).toList();
+        List<Worker> responsive = workers.stream()
+                .filter(worker -> !unresponsiveIds.contains(worker.id()))
+                .toList();
         return responsive.size() >= replicaCount ? responsive : workers;
     }
 
     /** Throws if {@code holder} has become unresponsive, because other receivers would then fail too. */
     private List<NodeAddress> listSources(Worker holder, Set<String> initiallyUnresponsiveIds) {
-        if (Sets.difference(holdings.listUnresponsiveWorkerIds(), initiallyUnresponsiveIds).contains(holder.id())) {
-            throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, holder.id() + " is unreachable; no table was changed");
+        if (Sets.difference(holdings.listUnresponsiveWorkerIds(), initiallyUnresponsiveIds)
+                .contains(holder.id())) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE, holder.id() + " is unreachable; no table was changed");
         }
         return List.of(holder.report().address());
     }

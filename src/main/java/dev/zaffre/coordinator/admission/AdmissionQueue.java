@@ -6,6 +6,7 @@ import dev.zaffre.common.UsageLedger;
 import dev.zaffre.common.UsageLedger.Account;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,21 @@ public final class AdmissionQueue {
     @GuardedBy("this")
     private int hardLimit;
 
+    private volatile long congestionEndNanos = System.nanoTime();
+
     /** A permit that is held for longer than {@code permitTimeout}, if there is one, no longer counts toward the limits. */
     AdmissionQueue(@Nullable Duration permitTimeout) {
         this.permitTimeout = permitTimeout;
+    }
+
+    /** Returns whether a permit has timed out, or {@link #recordCongestion} was called, within two permit timeouts. */
+    boolean isCongested() {
+        return System.nanoTime() - congestionEndNanos < 0;
+    }
+
+    void recordCongestion() {
+        congestionEndNanos =
+                System.nanoTime() + 2 * Objects.requireNonNull(permitTimeout).toNanos();
     }
 
     /** Sets the limits, which apply from the next request or release on. */
@@ -167,7 +180,10 @@ public final class AdmissionQueue {
 
         private void notifyHolder() {
             if (permitTimeout != null) {
-                Timeouts.runOnTimeout(release, permitTimeout, this::close);
+                Timeouts.runOnTimeout(release, permitTimeout, () -> {
+                    recordCongestion();
+                    close();
+                });
             }
             grant.complete(null);
         }

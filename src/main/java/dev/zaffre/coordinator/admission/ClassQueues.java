@@ -31,6 +31,7 @@ public final class ClassQueues {
 
     private final int minRunningCount;
     private final int maxMultiplier;
+    private final int congestedCount;
     private final Duration maxWait;
     private final AdmissionQueue starts = new AdmissionQueue(null);
     private final AdmissionQueue runs = new AdmissionQueue(RUN_PERMIT_TIMEOUT);
@@ -39,8 +40,9 @@ public final class ClassQueues {
 
     private record Retry(QueryOwner owner, Permit permit) {}
 
-    /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts, and a small one up to {@code maxMultiplier} times as many. */
-    public ClassQueues(int minRunningCount, int maxMultiplier, Duration maxWait) {
+    /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts, and a small one up to {@code maxMultiplier} times as many. While attempts time out or are rejected, at most {@code congestedCount} run. */
+    public ClassQueues(int minRunningCount, int maxMultiplier, int congestedCount, Duration maxWait) {
+        this.congestedCount = congestedCount;
         this.maxMultiplier = maxMultiplier;
         this.minRunningCount = minRunningCount;
         this.maxWait = maxWait;
@@ -66,6 +68,7 @@ public final class ClassQueues {
 
     public Permit requestPermit(QueryOwner owner, double cost, int workerCount) {
         int limit = minRunningCount * Math.min(maxMultiplier, 1 + LARGE_WORKER_COUNT / Math.max(1, workerCount));
+        limit = runs.isCongested() ? Math.min(limit, congestedCount) : limit;
         runs.setLimits(limit, 2 * limit);
         return runs.requestPermit(owner, cost);
     }
@@ -73,6 +76,7 @@ public final class ClassQueues {
     /** Lets rejected queries try again one at a time. If {@code acceptance} fails, the next waits 1 ms more for each worker. */
     public CompletableFuture<Void> awaitRetry(QueryOwner owner, int workerCount, CompletableFuture<Void> acceptance) {
         Executor backoff = CompletableFuture.delayedExecutor(MIN_BACKOFF_MILLIS + workerCount, TimeUnit.MILLISECONDS);
+        runs.recordCongestion();
         Permit permit = retries.requestPermit(owner, 1);
         var _ = acceptance.exceptionallyAsync(_ -> null, backoff).thenRun(permit::close);
         return permit.whenGranted().thenRun(() -> latestRetry = new Retry(owner, permit));

@@ -22,10 +22,13 @@ final class AdmissionController {
     AdmissionController(Configuration configuration, MemoryShortage memoryShortage) {
         this.memoryShortage = memoryShortage;
         Duration maxWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
-        interactiveQueues = new ClassQueues(
-                configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES), /* maxMultiplier= */ 2, maxWait);
+        int smallCount = configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES);
+        interactiveQueues = new ClassQueues(smallCount, /* maxMultiplier= */ 2, Math.ceilDiv(smallCount, 3), maxWait);
         batchQueues = new ClassQueues(
-                configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES), /* maxMultiplier= */ 16, maxWait);
+                configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES),
+                /* maxMultiplier= */ 16,
+                Integer.MAX_VALUE,
+                maxWait);
     }
 
     PlanAdmission admitPlan(QueryPlan plan, TableSnapshot tables, QueryOwner owner, int workerCount) {

@@ -63,7 +63,7 @@ class AdmissionQueueTest {
 
     @Test
     void onlyTheOwnerOfAnOldBacklogIsRefused() {
-        ClassQueues queues = new ClassQueues(1, 1, Duration.ZERO);
+        ClassQueues queues = new ClassQueues(1, 1, Integer.MAX_VALUE, Duration.ZERO);
         Permit first = queues.requestPermit(ANN, 1, 1_000);
         assertThatCode(() -> queues.checkCapacity(ANN)).doesNotThrowAnyException();
 

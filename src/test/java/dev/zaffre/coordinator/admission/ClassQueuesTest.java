@@ -13,8 +13,20 @@ class ClassQueuesTest {
     private static final int QUERY_COUNT = 200;
 
     @Test
+    void fewerAttemptsRunAfterARejection() {
+        ClassQueues queues = new ClassQueues(10, 1, 3, Duration.ofMinutes(1));
+        QueryOwner owner = createOwner("dashboards", 1);
+        var _ = queues.awaitRetry(owner, 100, CompletableFuture.completedFuture(null));
+
+        assertThat(Stream.generate(() -> queues.requestPermit(owner, 1, 100).whenGranted())
+                        .limit(10))
+                .filteredOn(CompletableFuture::isDone)
+                .hasSize(3);
+    }
+
+    @Test
     void newQueriesAdmitTheRetriesOfTheirOwnApplicationOnly() {
-        ClassQueues queues = new ClassQueues(10, 1, Duration.ofMinutes(1));
+        ClassQueues queues = new ClassQueues(10, 1, 10, Duration.ofMinutes(1));
         QueryOwner owner = createOwner("dashboards", 1);
         List<CompletableFuture<Void>> grants = Stream.generate(
                         () -> queues.awaitRetry(owner, 100, new CompletableFuture<>()))
