@@ -56,7 +56,7 @@ Local runs used the `small` dataset on 14 cores of a shared machine, at load ave
 | 12 | 13 machines, shorter schedule | | 22,161 | 9 | None |
 
 That is 183,178 queries and 642 faults, on several builds, half of the faults being short pauses. No row, page size or end
-flag was wrong, and no request hung. The machines cost 19.5 core-hours; `docs/guarantees.md` has their figures.
+flag was wrong, and no request hung. The machines cost 19.5 core-hours; [their figures](first-release-audit.md) are listed apart.
 
 After the last fixes, a second auditor repeated three runs unchanged on commit `03ff0e5`, on 11 cores each, and found no
 violation: seed 6 (8,902 queries, 99 faults), seed 8 (9,467 and 13) and seed 3 (4,717 and 17). `saturation` on `small`
@@ -177,7 +177,7 @@ than 136 workers; a coordinator cut off with exactly half of the workers.
 | V16 | 84 queries failed with `DATA_UNAVAILABLE` 13 s after their coordinator's partition had ended | Their table had been replaced, and workers kept no files for a disconnected coordinator | Fixed |
 | V17 | A query returned a table's earlier version although it was submitted after the change was confirmed | A change did not wait for a silent coordinator. The first fix missed a worker that joins again before its old connection is dropped | Fixed |
 | V18 | The same, on a coordinator that is cut off together with a minority of the workers | It ran queries without a quorum, and after the first fix if one worker claimed to reach the writer. What remains: the minority's workers join the writer first and report the new catalog on their old connections, so `detectMissedCatalog` records nothing and waiting queries are not planned again | 12 outdated answers on `b965341`. Fixed in `c8002ee`, without a unit test: seeds 55 and 48 then had none |
-| V19 | 58 queries failed with `LOOKUP_FAILED` while one worker could not reach the store | That error is not retried on a replica | Open |
+| V19 | 58 queries failed with `LOOKUP_FAILED` while one worker could not reach the store | That error is not retried on a replica | Fixed by hedging; seed 65 had no error |
 | V20 | With the workers split in two, 8 queries waited over 30 s, and up to 33 s, for their error | After the fix of V15, each worker that was found cut off began a new outage | Fixed |
 | V21 | A query with a scalar subquery waited through a whole outage, for 48 s, and then answered | The retries of a subquery's build had no bound | Fixed; the longest query of the next run took 26 s |
 
@@ -187,3 +187,69 @@ waits 16 s instead of 12; that fault was not run again.
 
 Setting up the machines needed only documented commands: `generate --shard` on each worker, the node commands with a secret,
 and `table add --on-workers`. A worker that cannot start on a full disk prints `No space left on device` without a path.
+
+## Raft, segments, hedging and appends
+
+A fifth auditor, a model like the others, wrote and fixed none of the engine.
+
+| source | promise | covered by |
+| --- | --- | --- |
+| Design, `docs/catalog.md` | Every statement sees each confirmed change or gets a retryable error; no confirmed change is lost, also with old or empty disks | `CURRENT_READS` |
+| Interface, `docs/tables.md` | Append, `--replace-where` and delete are atomic. A repeat changes nothing and says so, also after compaction, until its rows are removed | `ATOMIC_CHANGES` |
+| Design | Join indexes and patched images never change an answer; a damaged derived file costs only time | The dimension's joins; `damage_derived_files` |
+| `docs/catalog.md` | Any coordinator accepts changes, which resume within 15 s of losing the leader or a coordinator | `CHANGE_PROGRESS` |
+| `docs/catalog.md` | An error says so if the change may take effect | A search of the histories, not the checker |
+| Design | A hedge commits exactly one alternative | `query.hedging=always` |
+| Design | A full disk stops no dashboard | The `fill_*_disk` faults; refusals were read from the histories |
+| Interface | Unions, outer joins and limits resume | A script with 17 statements against DuckDB, which is not in the repository |
+| Rules | Confirmed data survives power loss | Not covered |
+| `docs/catalog.md` | `cluster recover`; migration from format 3 | Only by the project's tests |
+
+### Checking table versions
+
+A general linearizability search was rejected: each failed attempt stays pending forever and multiplies the states, and the promise is weaker anyway,
+since a statement that overlaps a change may see either version. Instead, one client owns each partition and repeats a change until it is
+confirmed. A partition's versions then form a sequence, and a read is checked against a range of it. Changes of one table still race, on different
+partitions.
+
+Three defects were planted in one build: confirmations that skip the lease holders, no check for a repeat at the commit, and stored join indexes
+that ignore the dimension's version. A run of 30 s reported 75 stale reads, 35 appends with wrong results and 137 wrong joins.
+
+The first reads of `EXPLAIN ANALYZE` took the table's version from the scan's statistics, which reported V25 as 21 partial changes. They now use the plan's input row count.
+The checker also [joins outages of the lookup store](soak.md#the-37-violations-were-the-checkers).
+
+### Runs
+
+All used `small`, HTTP, CSV and Flight SQL, 20 dashboards a second, 15% of the other clients and `--timeout 60s`, on 24 shared cores at load averages
+of 7 to 155. All but seed 72 had `node.warm_up=0s`. "Script" is `benchmarks/faults/run.py`. Each result has the commit, the queries, the table changes, the faults and the violations.
+
+| seed | coordinators, workers | faults | results |
+| --- | --- | --- | --- |
+| 61 | 2, 4 | Default | `3b18872`: 5,266, 666, 5, none |
+| 62 | 3, 4; all hedged, fast compaction | Workers and coordinators, up to 14 s | `3b18872`: 10,361, 707, 15, none |
+| 63 | 2, 8; trees | Every kind, overlapping | `cbe162d`: 8,164, 619, 28, none |
+| 64 | 2, 4 | Script, 12 kinds | `cbe162d`: 14,146, 881, 14, V22, V25 and overload. `ba18ebe`: 14,874, 1,474, 16, V22 |
+| 65 | 2, 4 | Script, partitions and a full disk of 20 to 28 s | `5ae3567`: 10,501, 1,051, 6, V23, V24. `c6eade4`: 10,824, 1,211, 6, V27. `9462b42`: 10,931, 1,253, 6, V27 |
+| 66 | 1, 3; small caches, fast compaction | Outages overlapping with the coordinator's lost disks | `ba18ebe`: 9,367, 688, 92, none |
+| 67 | 3, 3; all hedged | Script, the leader and full disks | `0c42aab`: 16,129, 1,477, 10, none |
+| 68 | 1, 7; trees, all hedged | Workers | `394a79e`: 7,483, 1,438, 21, none |
+| 69 | 3, 5; 12MB spools | Workers | `394a79e`: 12,622, 1,184, 55, void for `RELEASE`, because the SQL script outlasted the load. `c6eade4`: 12,353, 1,125, 51, none |
+| 70 | 2, 3; a worker added and drained 7 times | Workers and coordinators | `c6eade4`: 9,352, 867, 16, none |
+| 71 | 3, 7; trees, fast compaction | Script, splits, the leader and full restarts | `eb89a53`: 20,432, 1,007, 16, V27 |
+| 72 | 2, 3 | Script, 7 full restarts | `9462b42`: 9,496, 500, 14, none |
+
+A full restart counts as two faults. `docs/guarantees.md` has the last round. "Overload" is 19 waits above 30 s after a full restart, and slow changes, at a load
+average of 155; they did not recur in two further runs of that seed. Beside seeds 68 and 69, 2,858 other statements matched DuckDB, 39 of them
+after resuming.
+
+| | symptom | cause | state |
+| --- | --- | --- | --- |
+| V22 | One full worker of four failed nearly every change | A change left out only disconnected workers | Fixed |
+| V23 | A coordinator with a full disk answered `BUSY` after the next append, and delayed the others' changes by up to 22 s | It could not store the new manifest, but kept renewing its lease entry | Fixed |
+| V24 | Dashboards waited 9 s for a silent worker | Its replica was still avoided after an earlier partition, and both ranked the same | Fixed |
+| V25 | `EXPLAIN ANALYZE` showed too few rows for an operator | A worker that does not answer the release counts as zero | The output now says so |
+| V26 | D2 and D4 took 5 s while a worker was cut off from the other workers | The backup did not replace the worker whose rows were missing | Partly fixed |
+| V27 | Deletes stalled for up to 28 s in the same fault | Replicas kept copying from the cut-off worker that had rewritten the file | Partly fixed, in two steps. On `5ecfb0c`, seed 65 passes, and seed 71 has 3 deletes of 15 to 19 s |
+| V28 | An append took effect although its error did not say that it might | The command passed a lost connection on as it was | Fixed |
+
+The script first entered its namespaces in its shebang line. Started through an interpreter, it once mounted over the host's `/run`. It now calls `unshare` itself.
