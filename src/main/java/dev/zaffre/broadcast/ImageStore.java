@@ -70,7 +70,7 @@ public final class ImageStore implements AutoCloseable {
      */
     public ImageStore(
             Transport transport, Path directory, Configuration configuration, Metrics nodeMetrics, long cacheLimit) {
-        ScratchDirectories.prepareDirectory(directory, "{section,staging}-*");
+        ScratchDirectories.prepareDirectory(directory, "section-*");
         metrics = BroadcastMetrics.register(nodeMetrics);
         maxSize = configuration.get(BroadcastSettings.MAX_SIZE);
         // Two threads at least, so that a small image need not wait for one large section.

@@ -134,7 +134,7 @@ public final class CoordinatorStorage implements AutoCloseable {
             catalog.awaitVoterRemoval(request.workerId());
             return placement.stopIfUnused(request.workerId());
         });
-        handlers.register(TableAdministration.LIST_TABLES, (_, _) -> listTables());
+        handlers.register(TableAdministration.LIST_TABLES, (_, _) -> { catalog.awaitLease(); return listTables(); });
     }
 
     private <T> T changeCatalog(ChangeAction<T> action) throws IOException {
@@ -144,7 +144,6 @@ public final class CoordinatorStorage implements AutoCloseable {
     }
 
     private TableList listTables() {
-        catalog.awaitLease();
         return new TableList(
                 pins.getCurrent().listManifests().stream().map(this::summarize).toList());
     }

@@ -56,6 +56,7 @@ final class RowWriter {
         removal.planPredicate(tables, table);
         String requestId = computeRequestId(request, files);
         if (table.getIndex().hasRequest(requestId)) {
+            change.confirmLatestTables();
             return REPEAT;
         }
         Manifest stored = files.get().storeFiles(table.getAllSplits().size());

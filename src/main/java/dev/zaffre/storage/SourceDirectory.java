@@ -61,7 +61,7 @@ final class SourceDirectory {
     }
 
     /**
-     * Returns the {@code column=value/} directories at the end of {@code directory}, for those of {@code columns} that have one.
+     * Returns the {@code column=value/} directories in the path of {@code directory}, for those of {@code columns} that have one.
      * One partition of a table can then be appended by its own directory.
      */
     static String getPartitionPrefix(Path directory, List<Column> columns) {
@@ -70,11 +70,10 @@ final class SourceDirectory {
                 Lists.newArrayList(directory.toAbsolutePath().normalize()).reversed()) {
             Set<String> names = Partitions.parseValues("/" + component + "/").keySet();
             if (columns.stream()
-                    .allMatch(column ->
-                            SchemaMerger.findName(names, column.name()).isEmpty())) {
-                break;
+                    .anyMatch(column ->
+                            SchemaMerger.findName(names, column.name()).isPresent())) {
+                prefix.insert(0, component + "/");
             }
-            prefix.insert(0, component + "/");
         }
         return prefix.toString();
     }

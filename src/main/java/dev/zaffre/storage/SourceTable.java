@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -85,7 +86,12 @@ public final class SourceTable {
         List<SourceFile> files = paths.parallelStream()
                 .map(path -> SourceFile.open(path, prefix + directory.relativize(path)))
                 .toList();
-        return new SourceTable(name, options, files);
+        SourceTable table = new SourceTable(name, options, files);
+        // A repeat must have the same file names after this append has added its columns.
+        List<Column> columns = Stream.concat(options.knownColumns().stream(), table.getColumns().stream()).toList();
+        return options.salt() == 0 || prefix.equals(name + "/" + SourceDirectory.getPartitionPrefix(directory, columns))
+            ? table
+            : open(name, source, new ImportOptions(options.clusteringKey(), columns, options.salt(), options.isBackground()));
     }
 
     /** Returns the same rows, with each Parquet file of at least twice {@code rowCount} rows as several files. */

@@ -200,6 +200,18 @@ class RowChangeTest {
     }
 
     @Test
+    void partitionDirectoriesAboveTheSourceGiveValuesAndKeepARepeatARepeat() {
+        DuckDb.writeParquet(root.resolve("week=5/a.parquet"), "SELECT 1 AS id, 5 AS week");
+        DuckDb.writeParquet(root.resolve("week=6/batch/a.parquet"), "SELECT 2 AS id");
+        Source source = new Source(root.resolve("week=5").toString(), false, 0);
+
+        append(source, null, null);
+        assertThat(append(source, null, null)).isEqualTo(REPEAT);
+        append(new Source(root.resolve("week=6/batch").toString(), false, 0), null, null);
+        assertThat(delete("week = 6")).isEqualTo(1);
+    }
+
+    @Test
     void workersAppendTheirOwnFilesAndAgreeOnPartitionTypes() {
         List<String> values = List.of("01", "1", "2");
         for (int index = 0; index < 3; index++) {

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The sections on one worker, counted by reference. A section is a file, and is <em>loaded</em> while its pages are
  * verified and faulted in. Beyond the limits, idle shared sections are unloaded and then deleted, least recently used
- * first; those of outdated table versions are deleted regardless. Sections in use may exceed the limits: their pages belong to the kernel's page cache, which reclaims them
+ * first; those of outdated table versions are deleted regardless. Sections in use may exceed the limits:
+ * their pages belong to the kernel's page cache, which reclaims them
  * under pressure. A query-scoped section is query memory while it is in use, and its file is deleted shortly after.
  */
 public final class SectionCache implements AutoCloseable {

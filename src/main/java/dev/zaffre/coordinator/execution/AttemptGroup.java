@@ -73,7 +73,7 @@ final class AttemptGroup implements AttemptRace.Cluster {
         this.owner = owner;
     }
 
-    /** Runs and releases the attempts.  */
+    /** Runs and releases the attempts. */
     AttemptOutcome run(RetryPolicy retries, QueryScope scope, PlanMonitor monitor) {
         int shapeKey = Objects.hash(
                 spec.workload().application(), spec.layout().fragments().size());

@@ -93,6 +93,7 @@ final class DistributedQuery implements PreparedQuery {
         scope.cancel();
         if (claimed.compareAndSet(false, true)) {
             tables.close();
+            releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos);
             end.complete(null);
         }
     }

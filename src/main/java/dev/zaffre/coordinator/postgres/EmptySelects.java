@@ -49,7 +49,7 @@ final class EmptySelects {
                 select.subList(fromIndex, findIndex(select, fromIndex, "where", "group", "having", "order"));
         boolean isGrouped = findIndex(select, fromIndex, "group") < select.size();
         if (findIndex(from, 0, "right", "full") < from.size()
-                || (!isGrouped && hasAggregate(select.subList(1, fromIndex)))) {
+                || (!isGrouped && hasAggregate(select.subList(1, select.size())))) {
             return false;
         }
         return IntStream.range(1, from.size())

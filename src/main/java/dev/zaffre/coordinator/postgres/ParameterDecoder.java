@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.postgres;
 
+import dev.zaffre.columnar.Type;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -82,13 +83,14 @@ final class ParameterDecoder {
             case FLOAT8 -> Double.valueOf(normalizeFloat(text));
             case NUMERIC -> {
                 checkArgument(text.length() <= MAX_NUMERIC_LENGTH);
-                yield new BigDecimal(text.strip());
+                BigDecimal number = new BigDecimal(text.strip());
+yield number.scale() < 0 && number.scale() > -Type.MAX_PRECISION ? number.setScale(0) : number;
             }
             case BYTEA -> {
                 checkArgument(text.startsWith(HEX_PREFIX) || !text.contains("\\"));
                 yield text.startsWith(HEX_PREFIX)
                         ? HexFormat.of().parseHex(text, HEX_PREFIX.length(), text.length())
-                        : text;
+                        : text.getBytes(UTF_8);
             }
             case DATE, TIMESTAMP, TIMESTAMPTZ -> parseDateTime(type, text);
             case NAME, TEXT, BPCHAR, VARCHAR, OID, UUID -> text;

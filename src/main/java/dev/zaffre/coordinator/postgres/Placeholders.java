@@ -58,16 +58,16 @@ final class Placeholders {
             sql.append(query.sql(), offset, placeholder.startOffset());
             offset = placeholder.endOffset();
             Object value = values.get(placeholder.index());
-            String text = query.sql().substring(placeholder.startOffset(), offset);
+            String elementCast = ARRAY_SYNTAX.matcher(query.sql().substring(placeholder.startOffset(), offset)).replaceAll("");
             int oid = oids.get(placeholder.index());
             PostgresType type = PostgresType.findByOid(oid)
                     .or(() -> PostgresType.findByArrayOid(oid))
                     .orElse(PostgresType.TEXT);
             String name = "$" + (placeholder.index() + 1);
             if (placeholder.isArray() && List.of().equals(value)) {
-                sql.append("SELECT NULL::").append(type.getCastName()).append(" WHERE false");
+                sql.append("SELECT NULL::").append(type.getCastName()).append(elementCast).append(" WHERE false");
             } else if (placeholder.isArray()) {
-                sql.append(expandArray(placeholder, ARRAY_SYNTAX.matcher(text).replaceAll(""), values));
+                sql.append(expandArray(placeholder, elementCast, values));
             } else if (value instanceof List) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.createError(
                         "The array " + name + " can only be the operand of ANY or ALL");
@@ -117,7 +117,7 @@ final class Placeholders {
                 endOffset - baseOffset,
                 cast.acceptAnyOf("::", "as")
                         && (cast.acceptSequence("timestamptz") || cast.acceptSequence("timestamp", "with")),
-                tokens.get(tokenIndex - 1).isAnyOf("limit", "offset", "first", "next"),
+                isRowCount,
                 arrayEndIndex >= 0);
     }
 

@@ -231,7 +231,7 @@ public final class QueryRegistry implements AutoCloseable {
     }
 
     private void processSubmission(Submission submission, CompletableFuture<Query> future) {
-        if (future.isCancelled()) {
+        if (future.isDone()) {
             return;
         }
         Query query;

@@ -221,7 +221,7 @@ public final class Reconciler {
         int copiedCount = 0;
         for (FileCopy copy : copies.values()) {
             Optional<IOException> failure = tryCopyFile(copy, caughtUp.isDone() ? repairRate : UNLIMITED_RATE);
-            // Each report lists every file, so reports become rarer as the copying proceeds.
+            // Each report iterates over every held file, so reports become rarer as the copying proceeds.
             if (failure.isEmpty() && Integer.bitCount(++copiedCount) == 1) {
                 reporter.reportToAll();
             }

@@ -87,7 +87,7 @@ public final class DerivedStore implements AutoCloseable {
         }
     }
 
-    /** The place of one split's chunk in the store. {@code location} is a hash of the family, the file and the split. */
+    /** The position of one split's chunk in the store. {@code location} is a hash of the family, the file and the split. */
     record Slot(Path path, int splitIndex, int splitCount, long location) {
         /** Returns the slot's entry in {@code source}, the file at {@link #path}, if it is intact. */
         Optional<Entry> readEntry(ByteSource source) throws IOException {

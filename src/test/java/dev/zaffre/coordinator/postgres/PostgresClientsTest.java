@@ -115,6 +115,14 @@ class PostgresClientsTest {
     }
 
     @Test
+    void anEmptyArrayKeepsItsCast() throws SQLException {
+        try (var statement = connection.prepareStatement("SELECT count(*) FROM store WHERE DATE '2020-01-01' = ANY(?::date[])")) {
+            statement.setObject(1, new String[0]);
+            assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("0");
+        }
+    }
+
+    @Test
     void theOffsetOfATimestampCountsOnlyForTimestamptz() throws SQLException {
         try (var statement = connection.prepareStatement(
                 "SELECT ?::timestamp::text || '/' || ?::timestamptz::timestamp::text || '/' || ?::date::text")) {
@@ -311,6 +319,7 @@ class PostgresClientsTest {
         assertThat(runSql("SELECT oid::regclass FROM pg_class WHERE oid = CAST('public.store' AS regclass)"))
                 .containsExactly("store");
         assertThat(runSql("SELECT count(*) FROM pg_index")).containsExactly("0");
+        assertThat(runSql("SELECT 1 FROM pg_index HAVING count(*) = 0")).containsExactly("1");
         assertThat(
                         runSql(
                                 "SELECT column_name FROM information_schema.columns WHERE table_name = 'store' ORDER BY ordinal_position"))

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.postgres;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.Batch;
@@ -15,6 +16,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.BigRange;
@@ -43,6 +45,12 @@ class ValueFormatTest {
             @ForAll @LongRange(min = -62_000_000_000_000_000L, max = 253_000_000_000_000_000L) long epochMicros) {
         assertRoundTrip(Type.TIMESTAMP, JavaValues.toDateTime(epochMicros));
         assertRoundTrip(Type.DATE, JavaValues.toDateTime(epochMicros).toLocalDate());
+    }
+
+    @Example
+    void everyTextFormKeepsItsType() {
+        assertThat(ParameterDecoder.decodeValue(0, PostgresType.NUMERIC.getOid(), false, StandardCharsets.UTF_8.encode("1E+2"))).isEqualTo(new BigDecimal("100"));
+        assertThat(ParameterDecoder.decodeValue(0, PostgresType.BYTEA.getOid(), false, StandardCharsets.UTF_8.encode("a"))).isEqualTo(new byte[] {'a'});
     }
 
     private static void assertRoundTrip(Type type, Object value) {
