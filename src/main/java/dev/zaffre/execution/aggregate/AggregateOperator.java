@@ -83,7 +83,6 @@ abstract class AggregateOperator implements Operator {
 
     @Override
     public final void releaseBuffers() {
-        columns.forEach(ScratchVector::release);
         if (output != null) {
             output.releaseBuffers();
         }

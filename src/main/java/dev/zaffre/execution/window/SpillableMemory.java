@@ -82,6 +82,7 @@ final class SpillableMemory implements AutoCloseable {
 
     /** Returns the address of a new file. It is written first, because a full disk gives a mapped page no IOException. */
     private long mapFile(long size, Arena mapping) throws IOException {
+        spillAccount.checkDiskSpace(size);
         Path path = Files.createTempFile(spillAccount.getDirectory(), "window-", "");
         try (FileChannel file = FileChannel.open(
                 path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {

@@ -83,6 +83,10 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
             return accumulate(SUM, isNarrow ? Type.BIGINT : Type.decimal(Type.MAX_PRECISION, type.scale()));
         }
 
+        Expression sumPrecisely() {
+            return Repeatability.computePreciseSum(count(), sumPowers());
+        }
+
         ColumnReference sumPowers() {
             return map(number -> cast(number, Type.DOUBLE)).accumulate(Function.POWER_SUMS, Type.VARBINARY);
         }
@@ -97,11 +101,31 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
             return number.sumExactly();
         }
         return isRepeated
-                ? Repeatability.computePreciseSum(number.count(), number.sumPowers())
+                ? number.sumPrecisely()
                 : number.accumulate(SUM, Type.DOUBLE);
     }
 
-    /** The sum of the products of the deviations is a quarter of the squared deviations of y + x minus those of y - x. */
+    /**
+     * Sums the products of the deviations. The sum of the plain products cancels if both means exceed the deviations. A quarter of the
+     * squared deviations of y + x minus those of y - x does not, but rounds away a much smaller argument.
+     */
+    private Expression sumDeviationProducts(Input dependent, Input independent) {
+        Expression dependentSum = dependent.sumPrecisely();
+        Expression independentSum = independent.sumPrecisely();
+        Expression fromProducts = subtract(
+                new Input(multiply(dependent.value, independent.value), primitives).sumPrecisely(),
+                divideIfPositive(multiply(dependentSum, independentSum), dependent.count()));
+        Expression fromSquares = divide(
+                subtract(
+                        sumApproximateDeviations(new Input(add(dependent.value, independent.value), primitives)),
+                        sumApproximateDeviations(new Input(subtract(dependent.value, independent.value), primitives))),
+                toLiteral(4));
+        Expression minSquaredSum = Functions.bind("least", List.of(multiply(dependentSum, dependentSum), multiply(independentSum, independentSum)));
+        Expression maxDeviations = Functions.bind("greatest", List.of(sumApproximateDeviations(dependent), sumApproximateDeviations(independent)));
+        Expression hasSmallMean = Operators.bind("<", List.of(minSquaredSum, multiply(maxDeviations, dependent.count())));
+        return Functions.bind("coalesce", List.of(choose(hasSmallMean, fromProducts), fromSquares));
+    }
+
     private Expression bindCovariance(String name, List<Expression> arguments) {
         refuseDistinct(name);
         List<Expression> numbers = arguments.stream()
@@ -111,12 +135,7 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
                 new Input(choose(test(ScalarFunction.IS_NOT_NULL, numbers.getLast()), numbers.getFirst()), primitives);
         Input independent =
                 new Input(choose(test(ScalarFunction.IS_NOT_NULL, numbers.getFirst()), numbers.getLast()), primitives);
-        Expression productSum = divide(
-                subtract(
-                        sumApproximateDeviations(new Input(add(numbers.getFirst(), numbers.getLast()), primitives)),
-                        sumApproximateDeviations(
-                                new Input(subtract(numbers.getFirst(), numbers.getLast()), primitives))),
-                toLiteral(4));
+        Expression productSum = sumDeviationProducts(dependent, independent);
         Expression divisor = switch (name) {
             case "covar_pop" -> dependent.count();
             case "covar_samp" -> decrement(dependent.count());

@@ -1,5 +1,6 @@
 package dev.zaffre.sql.binder;
 
+import java.util.HashMap;
 import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
@@ -63,7 +64,7 @@ final class ExpressionBinder {
 
     /** Creates a binder for expressions over {@code fields}, which come from {@code inputs}. */
     ExpressionBinder(BindContext context, List<ColumnReference> fields, List<Relation> inputs) {
-        this(context, fields, inputs, Map.of());
+        this(context, fields, inputs, new HashMap<>());
     }
 
     /** Creates a binder for expressions that may also have the window functions of {@code windowResults}. */
@@ -150,7 +151,7 @@ final class ExpressionBinder {
     private Supplier<Expression> prepare(Operation.Named function, RexCall call) {
         List<RexNode> operands = call.getOperands();
         return switch (function.name()) {
-            case "random" -> () -> bindRandom(operands, function.lineNumber());
+            case "random" -> () -> windowResults.computeIfAbsent(call, _ -> bindRandom(operands, function.lineNumber()));
             case "at_timezone" -> () -> TimeZones.bindConversion(operands, bindAll(operands));
             case Operation.SERIES ->
                 () -> {
