@@ -134,7 +134,10 @@ public final class CoordinatorStorage implements AutoCloseable {
             catalog.awaitVoterRemoval(request.workerId());
             return placement.stopIfUnused(request.workerId());
         });
-        handlers.register(TableAdministration.LIST_TABLES, (_, _) -> { catalog.awaitLease(); return listTables(); });
+        handlers.register(TableAdministration.LIST_TABLES, (_, _) -> {
+            catalog.awaitLease();
+            return listTables();
+        });
     }
 
     private <T> T changeCatalog(ChangeAction<T> action) throws IOException {

@@ -1,6 +1,5 @@
 package dev.zaffre.storage;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -35,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of Parquet files that form one table, read outside any query. Thread-safe. */
@@ -88,10 +88,14 @@ public final class SourceTable {
                 .toList();
         SourceTable table = new SourceTable(name, options, files);
         // A repeat must have the same file names after this append has added its columns.
-        List<Column> columns = Stream.concat(options.knownColumns().stream(), table.getColumns().stream()).toList();
+        List<Column> columns = Stream.concat(options.knownColumns().stream(), table.getColumns().stream())
+                .toList();
         return options.salt() == 0 || prefix.equals(name + "/" + SourceDirectory.getPartitionPrefix(directory, columns))
-            ? table
-            : open(name, source, new ImportOptions(options.clusteringKey(), columns, options.salt(), options.isBackground()));
+                ? table
+                : open(
+                        name,
+                        source,
+                        new ImportOptions(options.clusteringKey(), columns, options.salt(), options.isBackground()));
     }
 
     /** Returns the same rows, with each Parquet file of at least twice {@code rowCount} rows as several files. */

@@ -38,7 +38,7 @@ record TestTable(String version, List<Type> types, List<List<Object>> rows) {
 
     static TestTable create(StoreCluster cluster, List<Type> types, List<List<Object>> rows) {
         TestTable table = new TestTable("version-" + LAST_ID.incrementAndGet(), types, rows);
-        cluster.addTable(table.version, table::createScanFactory);
+        cluster.addTable(table.version, scan -> table.createScanFactory(scan, new Random(cluster.scans.size())));
         return table;
     }
 
@@ -129,11 +129,10 @@ record TestTable(String version, List<Type> types, List<List<Object>> rows) {
     }
 
     /** Returns a source that interleaves its splits, differently on each scan. */
-    private OperatorFactory createScanFactory(Scan scan) {
+    private OperatorFactory createScanFactory(Scan scan, Random random) {
         List<Integer> columnIndexes = scan.columns().stream()
                 .map(column -> Integer.valueOf(column.name().substring(1)))
                 .toList();
-        Random random = new Random(LAST_ID.incrementAndGet());
         int[] nextRows = IntStream.range(0, SPLIT_COUNT).map(this::getFirstRow).toArray();
         List<Integer> openSplits = new ArrayList<>(listIndexes(SPLIT_COUNT));
         return context -> new SourceOperator() {

@@ -1,10 +1,10 @@
 package dev.zaffre.coordinator.postgres;
 
-import dev.zaffre.columnar.Type;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.UserText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -84,7 +84,7 @@ final class ParameterDecoder {
             case NUMERIC -> {
                 checkArgument(text.length() <= MAX_NUMERIC_LENGTH);
                 BigDecimal number = new BigDecimal(text.strip());
-yield number.scale() < 0 && number.scale() > -Type.MAX_PRECISION ? number.setScale(0) : number;
+                yield number.scale() < 0 && number.scale() > -Type.MAX_PRECISION ? number.setScale(0) : number;
             }
             case BYTEA -> {
                 checkArgument(text.startsWith(HEX_PREFIX) || !text.contains("\\"));

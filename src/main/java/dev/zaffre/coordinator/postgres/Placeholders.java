@@ -58,14 +58,19 @@ final class Placeholders {
             sql.append(query.sql(), offset, placeholder.startOffset());
             offset = placeholder.endOffset();
             Object value = values.get(placeholder.index());
-            String elementCast = ARRAY_SYNTAX.matcher(query.sql().substring(placeholder.startOffset(), offset)).replaceAll("");
+            String elementCast = ARRAY_SYNTAX
+                    .matcher(query.sql().substring(placeholder.startOffset(), offset))
+                    .replaceAll("");
             int oid = oids.get(placeholder.index());
             PostgresType type = PostgresType.findByOid(oid)
                     .or(() -> PostgresType.findByArrayOid(oid))
                     .orElse(PostgresType.TEXT);
             String name = "$" + (placeholder.index() + 1);
             if (placeholder.isArray() && List.of().equals(value)) {
-                sql.append("SELECT NULL::").append(type.getCastName()).append(elementCast).append(" WHERE false");
+                sql.append("SELECT NULL::")
+                        .append(type.getCastName())
+                        .append(elementCast)
+                        .append(" WHERE false");
             } else if (placeholder.isArray()) {
                 sql.append(expandArray(placeholder, elementCast, values));
             } else if (value instanceof List) {

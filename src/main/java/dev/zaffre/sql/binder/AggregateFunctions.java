@@ -100,9 +100,7 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
         if (!Types.isApproximate(number.value.type())) {
             return number.sumExactly();
         }
-        return isRepeated
-                ? number.sumPrecisely()
-                : number.accumulate(SUM, Type.DOUBLE);
+        return isRepeated ? number.sumPrecisely() : number.accumulate(SUM, Type.DOUBLE);
     }
 
     /**
@@ -120,9 +118,12 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
                         sumApproximateDeviations(new Input(add(dependent.value, independent.value), primitives)),
                         sumApproximateDeviations(new Input(subtract(dependent.value, independent.value), primitives))),
                 toLiteral(4));
-        Expression minSquaredSum = Functions.bind("least", List.of(multiply(dependentSum, dependentSum), multiply(independentSum, independentSum)));
-        Expression maxDeviations = Functions.bind("greatest", List.of(sumApproximateDeviations(dependent), sumApproximateDeviations(independent)));
-        Expression hasSmallMean = Operators.bind("<", List.of(minSquaredSum, multiply(maxDeviations, dependent.count())));
+        Expression minSquaredSum = Functions.bind(
+                "least", List.of(multiply(dependentSum, dependentSum), multiply(independentSum, independentSum)));
+        Expression maxDeviations = Functions.bind(
+                "greatest", List.of(sumApproximateDeviations(dependent), sumApproximateDeviations(independent)));
+        Expression hasSmallMean =
+                Operators.bind("<", List.of(minSquaredSum, multiply(maxDeviations, dependent.count())));
         return Functions.bind("coalesce", List.of(choose(hasSmallMean, fromProducts), fromSquares));
     }
 

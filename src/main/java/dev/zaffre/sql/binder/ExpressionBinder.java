@@ -1,6 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import java.util.HashMap;
 import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
@@ -23,6 +22,7 @@ import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -151,7 +151,8 @@ final class ExpressionBinder {
     private Supplier<Expression> prepare(Operation.Named function, RexCall call) {
         List<RexNode> operands = call.getOperands();
         return switch (function.name()) {
-            case "random" -> () -> windowResults.computeIfAbsent(call, _ -> bindRandom(operands, function.lineNumber()));
+            case "random" ->
+                () -> windowResults.computeIfAbsent(call, _ -> bindRandom(operands, function.lineNumber()));
             case "at_timezone" -> () -> TimeZones.bindConversion(operands, bindAll(operands));
             case Operation.SERIES ->
                 () -> {

@@ -116,7 +116,8 @@ class PostgresClientsTest {
 
     @Test
     void anEmptyArrayKeepsItsCast() throws SQLException {
-        try (var statement = connection.prepareStatement("SELECT count(*) FROM store WHERE DATE '2020-01-01' = ANY(?::date[])")) {
+        try (var statement =
+                connection.prepareStatement("SELECT count(*) FROM store WHERE DATE '2020-01-01' = ANY(?::date[])")) {
             statement.setObject(1, new String[0]);
             assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("0");
         }

@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.postgres;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.Batch;
@@ -15,6 +14,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -49,8 +49,12 @@ class ValueFormatTest {
 
     @Example
     void everyTextFormKeepsItsType() {
-        assertThat(ParameterDecoder.decodeValue(0, PostgresType.NUMERIC.getOid(), false, StandardCharsets.UTF_8.encode("1E+2"))).isEqualTo(new BigDecimal("100"));
-        assertThat(ParameterDecoder.decodeValue(0, PostgresType.BYTEA.getOid(), false, StandardCharsets.UTF_8.encode("a"))).isEqualTo(new byte[] {'a'});
+        assertThat(ParameterDecoder.decodeValue(
+                        0, PostgresType.NUMERIC.getOid(), false, StandardCharsets.UTF_8.encode("1E+2")))
+                .isEqualTo(new BigDecimal("100"));
+        assertThat(ParameterDecoder.decodeValue(
+                        0, PostgresType.BYTEA.getOid(), false, StandardCharsets.UTF_8.encode("a")))
+                .isEqualTo(new byte[] {'a'});
     }
 
     private static void assertRoundTrip(Type type, Object value) {
