@@ -5,7 +5,7 @@ the decision; `docs/` describes the product. Most figures here come from a heavi
 
 | area | entries |
 | --- | --- |
-| Reference point | [Baseline](baseline.md), [dataset and oracle](dataset-and-oracle.md), [HTTP client](http-client.md), [shell](shell.md), [test suite](test-suite.md) |
+| Reference point | [Baseline](baseline.md), [benchmarks of the first release](first-release-benchmarks.md), [77 queries before and after segments](query-regressions.md), [dataset and oracle](dataset-and-oracle.md), [HTTP client](http-client.md), [shell](shell.md), [test suite](test-suite.md) |
 | Engine | [Execution model](execution-model.md), [scheduling](scheduling.md), [worker isolation](worker-isolation.md), [fair sharing](fair-sharing.md), [coordinator cost](coordinator-cost.md), [expressions](expression-evaluation.md), [aggregation](aggregation.md), [sort](sort.md), [large ORDER BY](large-order-by.md), [cold start](cold-start.md), [roofline](roofline.md), [JIT compiler cost](jit.md), [export path](export-path.md) |
 | SQL | [Planner](planner.md), [differential test](differential-test.md), [comparison with PostgreSQL](postgres-comparison.md), [other query shapes](query-shapes.md), [windows](windows.md) |
 | Joins | [Broadcast images](broadcast.md), [their distribution](broadcast-distribution.md), [dimension changes](dimension-changes.md), [join index](join-index.md), [partitioned joins](partitioned-joins.md), [lookups](lookups.md), [their cache and version check](packed-lookup-cache.md), [lookups at scale and Redis](lookup-scale.md) |
