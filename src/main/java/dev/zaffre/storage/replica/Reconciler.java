@@ -120,7 +120,10 @@ public final class Reconciler {
     public void copyFiles(List<FileCopy> copies) throws IOException {
         // The fewer the files, the less it costs the coordinator to choose another worker.
         long deadlineNanos = System.nanoTime()
-                + FileTransfer.TIMEOUT.multipliedBy(copies.size()).toNanos();
+                + FileTransfer.TIMEOUT
+                        .multipliedBy(copies.size() - 1)
+                        .plus(COPY_RETRY_DELAY.multipliedBy(COPY_RETRY_COUNT))
+                        .toNanos();
         List<CompletableFuture<Optional<IOException>>> results;
         try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_COPY_COUNT)) {
             results = copies.stream()
