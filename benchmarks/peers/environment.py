@@ -18,6 +18,7 @@ class Environment:
     simulator_cpus: str = "16-19"
     client_cpus: str = "20-27"
     memory_gb: int = 72
+    zaffre_settings: tuple = ("worker.aggregate_cache=off",)
 
     def list_tables(self):
         return sorted(path for path in self.data_directory.iterdir() if path.is_dir())

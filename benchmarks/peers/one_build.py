@@ -47,12 +47,12 @@ def print_times(times):
     print("first/median ms:", *(f"{name} {first:.0f}/{format_time(statistics.median(rest))}" for name, (first, *rest) in times.items()))
 
 
-def measure_zaffre(environment, settings, queries_by_name, expected_tables):
+def measure_zaffre(environment, queries_by_name, expected_tables):
     """Checks the first query of each name when cold, and again when warm. Returns whether all answers are right."""
     state_directory = get_state_directory(environment)
     shutil.rmtree(state_directory, ignore_errors=True)
     start = time.perf_counter()
-    with open_zaffre(environment, *settings) as url:
+    with open_zaffre(environment) as url:
         print(f"import and start {time.perf_counter() - start:.1f} s; all replicas {get_size_gb(state_directory):.2f} GB, "
               f"Parquet {get_size_gb(environment.data_directory):.2f} GB")
         fetch_table = ZaffreClient(url).fetch_table
@@ -75,12 +75,13 @@ def find_problem(expected_table, result):
 def main():
     arguments = parse_arguments()
     work_directory = arguments.work_directory.resolve()
-    environment = Environment(work_directory, generate_dataset(work_directory, arguments.dataset, arguments.seed))
+    environment = Environment(work_directory, generate_dataset(work_directory, arguments.dataset, arguments.seed),
+                              zaffre_settings=tuple(arguments.settings))
     pin_thread(environment.client_cpus)
     queries_by_name = draw_queries(arguments)
     answers_file = work_directory / f"answers-{arguments.dataset}-{arguments.seed}.pickle"
     if arguments.engine == "zaffre":
-        sys.exit(not measure_zaffre(environment, arguments.settings, queries_by_name, pickle.loads(answers_file.read_bytes())))
+        sys.exit(not measure_zaffre(environment, queries_by_name, pickle.loads(answers_file.read_bytes())))
     with duckdb_engine.open_duckdb(environment) as connection:
         expected_tables, times = time_queries(partial(duckdb_engine.fetch_table, connection), queries_by_name)
     answers_file.write_bytes(pickle.dumps(expected_tables))

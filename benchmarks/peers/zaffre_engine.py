@@ -105,7 +105,7 @@ def get_state_directory(environment):
 def open_zaffre(environment, *settings):
     """Yields the URL of a newly started cluster. Each of `settings` is KEY=VALUE."""
     state_directory = get_state_directory(environment)
-    options = [f"--set={setting}" for setting in settings]
+    options = [f"--set={setting}" for setting in (*environment.zaffre_settings, *settings)]
     if (environment.data_directory / "customer_profile").exists():
         options.append("--lookup-table=customer_profile:customer_id")
     run_zaffre("cluster", "start", "--data", environment.data_directory, "--state-dir", state_directory, "--port", 0,
