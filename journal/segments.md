@@ -66,6 +66,7 @@ One worker with 4 GB, files in the page cache. The first two rows are from an ov
 | Compaction instead of gathers; 16 reads before a full cache admits a chunk | S3 730 to 338 ms. Admission at the second read had spent 5% in `malloc` and `madvise` |
 | With the packed lookup cache, on an idle machine | Core ratio 1.91 |
 | Files stay open between chunks | Removes `open` and `close` for most chunks; they were 8% of D1 |
+| All changes | See [scaling](../docs/scaling.md#one-cores-share-of-60-tb). The largest single costs are the lookup cache's random access (13%) and `preadv2` (7%) |
 
 ## Decisions
 
