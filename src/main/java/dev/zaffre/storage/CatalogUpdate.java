@@ -72,6 +72,9 @@ final class CatalogUpdate {
             // To the next local import, a table with another placement is still the one that it imported.
             if (drainedWorkerIds != null && last != null && last.blobIds().equals(previousIds)) {
                 imports.put(name, new Import(last.sourceFingerprint(), blobIds));
+            } else if (drainedWorkerIds == null && !imports.isEmpty()) {
+                // A record without blobs keeps every later local import from undoing this change.
+                imports.put(name, new Import(last == null ? "" : last.sourceFingerprint(), List.of()));
             }
         });
         return new CatalogState(workerIds, drainedIds, tables, imports);

@@ -2,6 +2,7 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.zaffre.common.ErrorCode;
@@ -18,10 +19,12 @@ import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,21 +32,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a directory of tables to the disks of a stopped cluster on this machine. A table whose source files have not
- * changed since the last import keeps its state, also if a table command has replaced or dropped it since. So does a
- * table whose source is gone or unreadable, because the cluster may have its only copies.
+ * Copies a directory of tables to the disks of a stopped cluster on this machine. It replaces only a version that it has
+ * imported itself, so it never undoes a table command. A table whose source is gone or unreadable stays too, because the
+ * cluster may have its only copies.
  */
 public final class LocalImport {
-    private record ImportedTable(
-            String name,
-            @Nullable Import source,
-            @Nullable List<String> blobIds,
-            @Nullable String warning) {}
+    /** The key of an import record that no source has. A catalog records table commands only if it has a record. */
+    private static final String DATA_DIRECTORY_KEY = ".";
 
     private interface IoAction<T> {
         void apply(T item) throws IOException;
@@ -51,10 +53,15 @@ public final class LocalImport {
 
     private final Map<String, StorageDirectory> workers = new TreeMap<>();
     private final Map<String, StorageDirectory> coordinators = new TreeMap<>();
+    private final Map<String, StorageDirectory> omittedNodes = new TreeMap<>();
     private final List<StorageDirectory> nodes = new ArrayList<>();
     private final Map<String, List<String>> clusteringKeys = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final int replicaCount;
     private final Map<String, byte[]> newBlobs = new ConcurrentHashMap<>();
+    private final Map<String, Import> newImports = new ConcurrentHashMap<>();
+    private final Set<String> warnings = new ConcurrentSkipListSet<>();
+    private boolean addsReplicas;
+    private @Nullable Path excludedPath;
 
     /** The maps have the node directories by node id. */
     public LocalImport(
@@ -73,46 +80,107 @@ public final class LocalImport {
     }
 
     /**
-     * Imports each subdirectory and each Parquet file of {@code dataDirectory} as a table. Returns a warning for each table
-     * whose source could not be read. Unless it has a stored version, queries on such a table fail with DATA_CORRUPT.
+     * Describes the previous start. Its nodes that do not start again may have the newest catalog, and a higher replica
+     * count than its own applies to every table.
      */
-    public List<String> importTables(Path dataDirectory, Set<String> skippedTableNames) {
+    public LocalImport setPreviousCluster(Map<String, Path> directoriesByNodeId, int previousReplicaCount) {
+        directoriesByNodeId.forEach((id, directory) -> omittedNodes.put(id, new StorageDirectory(directory)));
+        omittedNodes.keySet().removeAll(Sets.union(coordinators.keySet(), workers.keySet()));
+        addsReplicas = replicaCount > previousReplicaCount;
+        return this;
+    }
+
+    /** Names an entry of the data directory that is not a source. */
+    public LocalImport setExcludedPath(Path path) {
+        excludedPath = path;
+        return this;
+    }
+
+    /** Returns the workers that are drained in the newest catalog of {@code directoriesByNodeId}. */
+    public static Set<String> readDrainedWorkerIds(Map<String, Path> directoriesByNodeId) throws IOException {
+        LocalImport reader = new LocalImport(directoriesByNodeId, Map.of(), 1);
+        return reader.openCatalog().readState(reader::readBlob).drainedWorkerIds();
+    }
+
+    /**
+     * Imports each subdirectory and each Parquet file of {@code dataDirectory} as a table, and returns the warnings. Queries
+     * on a table whose source could not be read fail with DATA_CORRUPT, unless it has a stored version. Call it once.
+     */
+    public List<String> importTables(Path dataDirectory, Set<String> lookupTableNames) {
         try {
-            OfflineCatalog catalog = new OfflineCatalog(coordinators, workers);
+            OfflineCatalog catalog = openCatalog();
+            catalog.requireVoterLogs();
             CatalogState previous = catalog.readState(this::readBlob);
+            Set<String> changedNames = listNamesChangedByCommands(previous);
             Map<String, Path> sourcesByName = listSources(dataDirectory, previous);
-            Set<String> names = new TreeSet<>(
-                    Sets.union(sourcesByName.keySet(), previous.imports().keySet()));
-            names.removeIf(name -> skippedTableNames.stream().anyMatch(name::equalsIgnoreCase));
-            for (String name : clusteringKeys.keySet()) {
-                if (SchemaMerger.findName(names, name).isEmpty()) {
-                    throw new ZaffreException(
-                            ErrorCode.INVALID_REQUEST,
-                            "Cannot cluster table " + name + ": the imported tables are " + names);
+            sourcesByName.keySet().removeIf(name -> lookupTableNames.stream().anyMatch(name::equalsIgnoreCase));
+            requireClusteredTables(
+                    new TreeSet<>(Sets.union(
+                            sourcesByName.keySet(), previous.blobIdsByTable().keySet())),
+                    changedNames);
+            Set<String> removedNames = new HashSet<>();
+            previous.blobIdsByTable().forEach((name, blobIds) -> {
+                boolean isLookupTable = lookupTableNames.stream().anyMatch(name::equalsIgnoreCase);
+                if (changedNames.contains(name)) {
+                    if (isLookupTable) {
+                        throw new ZaffreException(
+                                ErrorCode.INVALID_CONFIGURATION,
+                                "Lookup table " + name + " would hide the stored table of that name."
+                                        + " Start without it, and run `zaffre table drop` first.");
+                    }
+                    requireAssignedWorkers(blobIds);
+                } else if (!sourcesByName.containsKey(name)) {
+                    String reason = isLookupTable ? "A lookup table hides it" : dataDirectory + " lacks it";
+                    if (!keepTable(name, blobIds, reason + "; `zaffre table drop` removes it.")) {
+                        removedNames.add(name);
+                    }
                 }
-            }
-            List<ImportedTable> tables = List.copyOf(names).parallelStream()
-                    .map(name -> sourcesByName.containsKey(name)
-                            ? importTable(name, requireNonNull(sourcesByName.get(name)), previous)
-                            : keepTable(name, previous, dataDirectory + " lacks it; `zaffre table drop` removes it."))
-                    .toList();
-            catalog.writeState(previous, createState(previous, tables), this::readBlob);
-            return tables.stream()
-                    .map(ImportedTable::warning)
-                    .filter(Objects::nonNull)
-                    .toList();
+            });
+            forEachInParallel(List.copyOf(sourcesByName.entrySet()), source -> {
+                if (changedNames.contains(source.getKey())) {
+                    reportIgnoredSource(source.getKey(), source.getValue(), previous);
+                } else {
+                    importTable(source.getKey(), source.getValue(), previous);
+                }
+            });
+            catalog.writeState(previous, createState(previous, removedNames), this::readBlob);
+            return List.copyOf(warnings);
         } catch (IOException | UncheckedIOException e) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE, "Cannot import " + dataDirectory + ": " + e.getMessage(), e);
         }
     }
 
+    private OfflineCatalog openCatalog() {
+        return new OfflineCatalog(coordinators, workers, omittedNodes);
+    }
+
+    /** Returns the names, in any letter case, whose table or its absence is not the result of an import. */
+    private static Set<String> listNamesChangedByCommands(CatalogState state) {
+        Map<String, List<String>> importedBlobIds = Maps.transformValues(state.imports(), Import::blobIds);
+        return Sets.symmetricDifference(
+                        importedBlobIds.entrySet(), state.blobIdsByTable().entrySet())
+                .stream()
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(() -> new TreeSet<>(String.CASE_INSENSITIVE_ORDER)));
+    }
+
+    private void requireClusteredTables(Set<String> tableNames, Set<String> changedNames) {
+        for (String name : clusteringKeys.keySet()) {
+            if (SchemaMerger.findName(tableNames, name).isEmpty() && !changedNames.contains(name)) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "Cannot cluster table " + name + ": the imported tables are " + tableNames);
+            }
+        }
+    }
+
     /** Returns the sources by table name, in the spelling of {@code previous}. A directory hides a file of its name. */
-    private static Map<String, Path> listSources(Path dataDirectory, CatalogState previous) {
+    private Map<String, Path> listSources(Path dataDirectory, CatalogState previous) {
         Map<String, Path> sources = new HashMap<>();
         try (Stream<Path> paths = Files.list(dataDirectory)) {
-            for (Path path :
-                    paths.filter(path -> !SourceDirectory.isHidden(path)).toList()) {
+            for (Path path : paths.filter(path -> !SourceDirectory.isHidden(path) && !path.equals(excludedPath))
+                    .toList()) {
                 if (Files.isDirectory(path)) {
                     sources.put(path.getFileName().toString(), path);
                 } else if (MoreFiles.getFileExtension(path).equalsIgnoreCase("parquet")) {
@@ -131,36 +199,46 @@ public final class LocalImport {
         return sources;
     }
 
-    /** Returns the table as it is stored; without a manifest if it has no readable version. */
-    private ImportedTable keepTable(String name, CatalogState previous, String reason) {
-        List<String> blobIds = previous.blobIdsByTable().get(name);
-        Import last = previous.imports().get(name);
-        return blobIds == null || findReadableManifest(blobIds) == null
-                ? new ImportedTable(name, null, null, null)
-                : new ImportedTable(name, last, blobIds, "Table " + name + " keeps its stored version. " + reason);
+    /** Returns false, without a warning, if {@code blobIds} only record a failed import. */
+    private boolean keepTable(String name, List<String> blobIds, String reason) {
+        Manifest manifest = findManifest(blobIds);
+        if (manifest != null && manifest.schema().failure() != null) {
+            return false;
+        }
+        requireAssignedWorkers(blobIds);
+        warnings.add("Table " + name + " keeps its stored version. " + reason);
+        return true;
     }
 
-    private ImportedTable importTable(String name, Path source, CatalogState previous) {
+    /** Adds a warning unless {@code source} is what the last import read. */
+    private void reportIgnoredSource(String name, Path source, CatalogState previous) {
+        Import last = previous.imports().get(name);
+        String reason = "Importing " + source + " would undo a table command";
+        try {
+            if (last != null
+                    && last.sourceFingerprint()
+                            .equals(computeFingerprint(source, clusteringKeys.getOrDefault(name, List.of())))) {
+                return;
+            }
+        } catch (ZaffreException e) {
+            reason = e.getMessage();
+        }
+        warnings.add(
+                previous.findTableName(name).isPresent()
+                        ? "Table %s keeps its stored version. %s; `zaffre table replace` imports a source."
+                                .formatted(name, reason)
+                        : "Table %s stays dropped. %s; `zaffre table add` imports a source.".formatted(name, reason));
+    }
+
+    private void importTable(String name, Path source, CatalogState previous) throws IOException {
+        Import last = previous.imports().get(name);
         String fingerprint = "";
         Manifest manifest;
-        String warning = null;
         try {
             List<String> clusteringKey = clusteringKeys.getOrDefault(name, List.of());
             fingerprint = computeFingerprint(source, clusteringKey);
-            Import last = previous.imports().get(name);
-            List<String> currentIds = previous.blobIdsByTable().get(name);
-            if (last != null
-                    && last.sourceFingerprint().equals(fingerprint)
-                    && (!last.blobIds().equals(currentIds) || isComplete(last.blobIds()))) {
-                return new ImportedTable(name, last, currentIds, null);
-            }
-            Manifest stored = currentIds == null ? null : findReadableManifest(currentIds);
-            if (stored != null && stored.isModified()) {
-                return keepTable(
-                        name,
-                        previous,
-                        "Its source has changed, but importing it would undo appends or deletions;"
-                                + " `zaffre table replace` does that.");
+            if (last != null && last.sourceFingerprint().equals(fingerprint) && isComplete(last.blobIds())) {
+                return;
             }
             SourceTable table = SourceTable.open(name, source, ImportOptions.forNewTable(clusteringKey));
             List<String> resolvedKey = ImportOptions.resolveClusteringKey(name, clusteringKey, table.getColumns());
@@ -169,21 +247,19 @@ public final class LocalImport {
             if (e.getCode() == ErrorCode.INVALID_REQUEST) {
                 throw e;
             }
-            ImportedTable kept = keepTable(name, previous, e.getMessage());
-            if (kept.blobIds() != null) {
-                return kept;
+            if (last != null && keepTable(name, last.blobIds(), e.getMessage())) {
+                return;
             }
             manifest = Manifest.ofFailure(name, e.getMessage());
-            warning = "Table " + name + " cannot be queried. " + e.getMessage();
+            warnings.add("Table " + name + " cannot be queried. " + e.getMessage());
         }
-        try {
-            ManifestCodec.EncodedManifest encoded = ManifestCodec.encode(manifest);
-            List<String> blobIds = encoded.blobIds();
-            newBlobs.putAll(encoded.newBlobs());
-            return new ImportedTable(name, new Import(fingerprint, blobIds), blobIds, warning);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        newImports.put(name, new Import(fingerprint, encodeManifest(manifest)));
+    }
+
+    private List<String> encodeManifest(Manifest manifest) throws IOException {
+        ManifestCodec.EncodedManifest encoded = ManifestCodec.encode(manifest);
+        newBlobs.putAll(encoded.newBlobs());
+        return encoded.blobIds();
     }
 
     private static String computeFingerprint(Path directory, List<String> clusteringKey) {
@@ -224,8 +300,9 @@ public final class LocalImport {
 
     /** Returns whether the manifest has the placement of this import, and every copy exists. */
     private boolean isComplete(List<String> blobIds) {
-        Manifest manifest = findReadableManifest(blobIds);
+        Manifest manifest = findManifest(blobIds);
         return manifest != null
+                && manifest.schema().failure() == null
                 && manifest.replicaCount() == replicaCount
                 && assignWorkers(manifest).entries().equals(manifest.entries())
                 && manifest.entries().stream()
@@ -244,10 +321,9 @@ public final class LocalImport {
                 && directory.readIndex(entry.fileId()) != null;
     }
 
-    private @Nullable Manifest findReadableManifest(List<String> blobIds) {
+    private @Nullable Manifest findManifest(List<String> blobIds) {
         try {
-            Manifest manifest = ManifestCodec.decode(blobIds, this::readBlob);
-            return manifest.schema().failure() == null ? manifest : null;
+            return ManifestCodec.decode(blobIds, this::readBlob);
         } catch (IOException e) {
             return null;
         }
@@ -255,32 +331,85 @@ public final class LocalImport {
 
     private byte[] readBlob(String blobId) throws IOException {
         return Stream.concat(
-                        Stream.ofNullable(newBlobs.get(blobId)), nodes.stream().map(node -> node.findBlob(blobId)))
+                        Stream.ofNullable(newBlobs.get(blobId)),
+                        Stream.concat(nodes.stream(), omittedNodes.values().stream())
+                                .map(node -> node.findBlob(blobId)))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseThrow(() -> new IOException("no node has the manifest blob " + blobId));
     }
 
-    private CatalogState createState(CatalogState previous, List<ImportedTable> tables) throws IOException {
+    private CatalogState createState(CatalogState previous, Set<String> removedNames) throws IOException {
         Map<String, List<String>> blobIdsByTable = new HashMap<>(previous.blobIdsByTable());
-        previous.imports().forEach((name, last) -> blobIdsByTable.remove(name, last.blobIds()));
-        Map<String, Import> imports = new HashMap<>();
-        for (ImportedTable table : tables) {
-            if (table.source() != null) {
-                imports.put(table.name(), table.source());
+        Map<String, Import> imports = new HashMap<>(previous.imports());
+        blobIdsByTable.keySet().removeAll(Sets.union(removedNames, newImports.keySet()));
+        imports.keySet().removeAll(removedNames);
+        for (Map.Entry<String, List<String>> table : blobIdsByTable.entrySet()) {
+            List<String> blobIds = applyReplicaCount(table.getValue());
+            Import last = imports.get(table.getKey());
+            if (last != null && last.blobIds().equals(table.getValue())) {
+                imports.put(table.getKey(), new Import(last.sourceFingerprint(), blobIds));
             }
-            if (table.blobIds() != null) {
-                blobIdsByTable.put(table.name(), table.blobIds());
-            }
+            table.setValue(blobIds);
         }
-        for (List<String> blobIds : blobIdsByTable.values()) {
-            requireAssignedWorkers(ManifestCodec.decode(blobIds, this::readBlob));
-        }
-        return new CatalogState(List.copyOf(workers.keySet()), Set.of(), blobIdsByTable, imports);
+        blobIdsByTable.putAll(Maps.transformValues(newImports, Import::blobIds));
+        imports.putAll(newImports);
+        imports.put(DATA_DIRECTORY_KEY, new Import("", List.of()));
+        Set<String> drainedIds = Sets.difference(previous.drainedWorkerIds(), workers.keySet());
+        return new CatalogState(List.copyOf(workers.keySet()), drainedIds, blobIdsByTable, imports);
     }
 
-    /** A table that a table command stored has no source here, so it needs the workers that it was assigned to. */
-    private void requireAssignedWorkers(Manifest manifest) {
+    /** Returns the blobs of a stored table, after copying its files to more workers if the replica count was raised. */
+    private List<String> applyReplicaCount(List<String> blobIds) throws IOException {
+        Manifest manifest = findManifest(blobIds);
+        if (manifest == null || manifest.replicaCount() >= replicaCount) {
+            return blobIds;
+        }
+        if (!addsReplicas) {
+            warnings.add("Table %s keeps its replica count of %d, although --replicas is %d."
+                    .formatted(manifest.schema().name(), manifest.replicaCount(), replicaCount));
+            return blobIds;
+        }
+        CopySets ring = CopySets.withoutRacks(workers.keySet());
+        List<Manifest.Entry> entries = new ArrayList<>();
+        for (Manifest.Entry entry : manifest.entries()) {
+            List<String> assignedIds =
+                    entry.workerIds().stream().filter(workers::containsKey).toList();
+            List<String> neighborIds = ring.selectWorkers(assignedIds.getFirst(), entries.size(), replicaCount);
+            entries.add(entry.withWorkerIds(Stream.concat(assignedIds.stream(), neighborIds.stream())
+                    .distinct()
+                    .limit(replicaCount)
+                    .toList()));
+        }
+        forEachInParallel(entries, this::writeMissingCopies);
+        return encodeManifest(manifest.withReplicaCount(replicaCount).withEntries(entries));
+    }
+
+    /** Without a source here, the workers fetch their copies once another one reports the file. */
+    private void writeMissingCopies(Manifest.Entry entry) throws IOException {
+        List<String> holderIds =
+                entry.workerIds().stream().filter(id -> hasCopy(id, entry)).toList();
+        if (holderIds.isEmpty()) {
+            return;
+        }
+        StorageDirectory source = requireNonNull(workers.get(holderIds.getFirst()));
+        Path file = source.resolve(StorageDirectory.getDataName(entry.fileId()));
+        for (String workerId : entry.workerIds()) {
+            StorageDirectory target = requireNonNull(workers.get(workerId));
+            if (target.readIndex(entry.fileId()) == null) {
+                target.writeCopy(
+                        requireNonNull(source.readIndex(entry.fileId())),
+                        channel -> Files.copy(file, Channels.newOutputStream(channel)));
+            }
+        }
+    }
+
+    /** A table that is not imported again needs the workers that it was assigned to. */
+    private void requireAssignedWorkers(List<String> blobIds) {
+        Manifest manifest = findManifest(blobIds);
+        if (manifest == null) {
+            return;
+        }
         for (Manifest.Entry entry : manifest.entries()) {
             if (entry.workerIds().stream().noneMatch(workers::containsKey)) {
                 throw new ZaffreException(

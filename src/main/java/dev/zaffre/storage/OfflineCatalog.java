@@ -7,6 +7,8 @@ import dev.zaffre.catalog.StoredGroup;
 import dev.zaffre.catalog.VoterGroup;
 import dev.zaffre.catalog.VoterLog;
 import dev.zaffre.catalog.VoterSelector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.CatalogFile;
 import dev.zaffre.storage.manifest.CatalogRoot;
 import dev.zaffre.storage.manifest.CatalogState;
@@ -34,15 +36,20 @@ final class OfflineCatalog {
     private static final Logger LOGGER = LoggerFactory.getLogger(OfflineCatalog.class);
 
     private final Map<Member, StorageDirectory> directoriesByNode = new LinkedHashMap<>();
+    private final Map<String, StorageDirectory> readDirectoriesById = new LinkedHashMap<>();
     private final List<StoredGroup> groups = new ArrayList<>();
     private final List<Format3Catalog> format3Catalogs = new ArrayList<>();
 
-    /** The arguments map node ids to their directories. */
-    OfflineCatalog(Map<String, StorageDirectory> coordinators, Map<String, StorageDirectory> workers) {
+    /** The arguments map node ids to their directories. {@code omittedNodes} will not start, and are only read. */
+    OfflineCatalog(
+            Map<String, StorageDirectory> coordinators,
+            Map<String, StorageDirectory> workers,
+            Map<String, StorageDirectory> omittedNodes) {
+        List.of(coordinators, workers, omittedNodes).forEach(readDirectoriesById::putAll);
         coordinators.forEach((id, directory) -> directoriesByNode.put(new Member(id, 0, true, ""), directory));
         workers.forEach((id, directory) -> directoriesByNode.put(new Member(id, 0, false, ""), directory));
         SequencedMap<Long, StorageDirectory> directoriesByClusterId = new LinkedHashMap<>();
-        for (StorageDirectory directory : directoriesByNode.values()) {
+        for (StorageDirectory directory : readDirectoriesById.values()) {
             Long clusterId = readCatalog(new CatalogFile(directory));
             if (clusterId != null) {
                 directoriesByClusterId.putIfAbsent(clusterId, directory);
@@ -50,6 +57,38 @@ final class OfflineCatalog {
                 CatalogFile.requireSameCluster(first.getValue(), first.getKey(), directory, clusterId);
             }
         }
+    }
+
+    /** Throws if a majority of the voters has no log here, because that majority may have confirmed a change. */
+    void requireVoterLogs() {
+        if (groups.isEmpty()) {
+            return;
+        }
+        VoterGroup group = Collections.max(groups, StoredGroup.RECENCY).group();
+        List<String> missingIds = group.listVoterIds().stream()
+                .filter(id -> hasLostLog(id, group))
+                .toList();
+        if (!group.intersectsEveryQuorum(group.voters().size() - missingIds.size())) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    ("Cannot read the catalog of %s, a majority of the voters %s, so confirmed changes may be missing."
+                                    + " Restore their directories, or start the other nodes with 'zaffre cluster restart-node'"
+                                    + " and run 'zaffre cluster recover'.")
+                            .formatted(missingIds, group.listVoterIds()));
+        }
+    }
+
+    /** A voter with an earlier group, as after an interrupted {@link #writeState}, has confirmed nothing in {@code group}. */
+    private boolean hasLostLog(String voterId, VoterGroup group) {
+        StorageDirectory directory = readDirectoriesById.get(voterId);
+        if (directory == null) {
+            return true;
+        }
+        CatalogFile file = new CatalogFile(directory);
+        StoredGroup stored = file.readGroup();
+        return stored == null
+                ? file.readFormat3Catalog() == null
+                : stored.group().equals(group) && stored.log() == null;
     }
 
     /** Returns the newest tables on any of the disks. For format 3, it first stores each manifest as one blob. */
@@ -134,8 +173,8 @@ final class OfflineCatalog {
     }
 
     private long countLogs(VoterGroup group) {
-        return directoriesByNode.entrySet().stream()
-                .filter(node -> group.listVoterIds().contains(node.getKey().id()))
+        return readDirectoriesById.entrySet().stream()
+                .filter(node -> group.listVoterIds().contains(node.getKey()))
                 .map(node -> new CatalogFile(node.getValue()).readGroup())
                 .filter(stored -> stored != null && stored.group().equals(group) && stored.log() != null)
                 .count();
