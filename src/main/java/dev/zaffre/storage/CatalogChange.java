@@ -1,6 +1,7 @@
 package dev.zaffre.storage;
 
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.transport.Connection;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Set;
@@ -18,11 +19,18 @@ final class CatalogChange implements AutoCloseable {
     /** Like a query's, it delays the stop of a worker that is drained while the change may assign files to it. */
     private final TableSnapshot snapshot;
 
+    private @Nullable Connection client;
+
     CatalogChange(CatalogPublisher publisher, long id, TablePins pins) {
         this.id = id;
         this.pins = pins;
         snapshot = new TableSnapshot(pins, null);
         this.publisher = publisher;
+    }
+
+    /** Makes each later commit depend on a {@link ClientProbe} of {@code connection}. */
+    void setClient(Connection connection) {
+        client = connection;
     }
 
     /** Returns tables that include every change that was confirmed before this call, and every conflicting one. */
@@ -41,7 +49,7 @@ final class CatalogChange implements AutoCloseable {
         } else {
             update.putTable(tableName, manifest);
         }
-        return publisher.commitUpdate(id, update);
+        return publisher.commitUpdate(id, update, this::requireClient);
     }
 
     /** Like {@link #commitTable}, for {@code manifests} that only assign the same files to other workers. */
@@ -52,7 +60,7 @@ final class CatalogChange implements AutoCloseable {
         for (Manifest manifest : manifests) {
             update.putTable(manifest.schema().name(), manifest);
         }
-        return publisher.commitUpdate(id, update);
+        return publisher.commitUpdate(id, update, this::requireClient);
     }
 
     /** Blocks until every later statement on every coordinator sees what {@link #readLatestTables} has returned. */
@@ -64,5 +72,11 @@ final class CatalogChange implements AutoCloseable {
     public void close() {
         publisher.endChange(id);
         snapshot.close();
+    }
+
+    private void requireClient() {
+        if (client != null) {
+            ClientProbe.requireResponse(client);
+        }
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.catalog.CatalogClient;
 import dev.zaffre.catalog.CatalogService;
+import dev.zaffre.catalog.Member;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.CatalogRoot;
@@ -31,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,10 +85,11 @@ final class CatalogPublisher {
     /** Blocks until every lease holder knows of the change. The caller closes it. */
     CatalogChange beginChange() {
         long changeId = ThreadLocalRandom.current().nextLong();
+        List<String> workerIds = listKnownWorkerIds();
         runningChangeIds.add(changeId);
         try {
-            var _ = commitRoot(
-                    (root, generation) -> Optional.of(root.withChange(new OpenChange(changeId, self, generation + 1))));
+            var _ = commitRoot((root, generation) -> Optional.of(
+                    addKnownWorkers(root, workerIds).withChange(new OpenChange(changeId, self, generation + 1))));
             return new CatalogChange(this, changeId, pins);
         } catch (RuntimeException e) {
             endChange(changeId);
@@ -99,8 +102,8 @@ final class CatalogPublisher {
         runningChangeIds.remove(changeId);
     }
 
-    /** See {@link CatalogChange#commitTable}. */
-    boolean commitUpdate(long changeId, CatalogUpdate update) throws IOException {
+    /** See {@link CatalogChange#commitTable}. {@code checkPrecondition} runs just before the commit, and throws to prevent it. */
+    boolean commitUpdate(long changeId, CatalogUpdate update, Runnable checkPrecondition) throws IOException {
         CatalogState current = pins.getCurrent().getState();
         if (update.conflictsWith(current)) {
             return commitIfOpen(changeId, _ -> Optional.empty());
@@ -108,8 +111,9 @@ final class CatalogPublisher {
         for (byte[] blob : update.listNewBlobs()) {
             blobs.writeBlob(blob);
         }
-        List<String> workerIds = WorkerCalls.getIds(holdings.listWorkers());
+        List<String> workerIds = listKnownWorkerIds();
         prepareCommit(current, update.applyTo(current, workerIds));
+        checkPrecondition.run();
         LOGGER.info("Committing the change {}", Long.toHexString(changeId));
         return commitIfOpen(
                 changeId,
@@ -130,6 +134,29 @@ final class CatalogPublisher {
             var _ = commitRoot((root, _) ->
                     Optional.of(root.withoutChanges(this::isAbandoned)).filter(next -> !next.equals(root)));
         }
+    }
+
+    /** Commits the ids of the workers that have joined since the last commit. Blocks. */
+    void recordNewWorkers() {
+        List<String> workerIds = listKnownWorkerIds();
+        CatalogState state = pins.getCurrent().getState();
+        if (!Sets.union(Set.copyOf(state.workerIds()), state.drainedWorkerIds()).containsAll(workerIds)) {
+            var _ = commitRoot(
+                    (root, _) -> Optional.of(addKnownWorkers(root, workerIds)).filter(next -> !next.equals(root)));
+        }
+    }
+
+    /** A provisional cluster has no commit, so after a coordinator's restart only its voters tell of absent workers. */
+    private List<String> listKnownWorkerIds() {
+        Stream<String> voterIds = Optional.ofNullable(catalog.getNode().findGroup()).stream()
+                .flatMap(group -> group.voters().stream())
+                .filter(voter -> !voter.isCoordinator())
+                .map(Member::id);
+        return Stream.concat(holdings.listJoinedWorkerIds().stream(), voterIds).toList();
+    }
+
+    private static CatalogRoot addKnownWorkers(CatalogRoot root, List<String> workerIds) {
+        return new CatalogRoot(new CatalogUpdate(root.state()).applyTo(root.state(), workerIds), root.openChanges());
     }
 
     private boolean isAbandoned(OpenChange change) {

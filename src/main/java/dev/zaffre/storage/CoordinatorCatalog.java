@@ -9,6 +9,7 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.CatalogFollower.LoadedVersion;
+import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
 import dev.zaffre.storage.replica.BlobStore;
 import dev.zaffre.storage.replica.BlockingHandlers;
@@ -89,6 +90,13 @@ final class CoordinatorCatalog implements AutoCloseable {
         return follower.findLoadedVersion() != null && !founder.isClusterUnknown();
     }
 
+    /** Returns whether every later change would notice the absence of the connected worker {@code workerId}. */
+    boolean isWorkerRecorded(String workerId, CatalogState state) {
+        return isProvisional()
+                || state.workerIds().contains(workerId)
+                || state.drainedWorkerIds().contains(workerId);
+    }
+
     /** Returns null without a lease. Read it before the tables that it applies to. */
     @Nullable
     Horizon findHorizon() {
@@ -131,11 +139,19 @@ final class CoordinatorCatalog implements AutoCloseable {
         return new CatalogAdministration.Recovery(isForced, node.listVoterIds());
     }
 
+    private boolean isProvisional() {
+        return node.findClusterId() == null;
+    }
+
     private void runMaintenance() {
         while (!Thread.currentThread().isInterrupted()) {
             try {
                 founder.tryFoundCluster(false);
                 deleteGarbage();
+                // A commit would end the provisional state. The first change records the workers that joined before it.
+                if (hasLease() && !isProvisional()) {
+                    publisher.recordNewWorkers();
+                }
             } catch (IOException | RuntimeException e) {
                 LOGGER.debug("The maintenance of the catalog failed, and is repeated", e);
             }

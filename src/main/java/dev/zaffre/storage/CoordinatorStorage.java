@@ -16,13 +16,19 @@ import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The tables as one coordinator knows them, and which workers hold their files. */
 public final class CoordinatorStorage implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorStorage.class);
+
     private interface ChangeAction<T> {
         T runChange(CatalogChange change) throws IOException;
     }
@@ -32,6 +38,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     private final TablePins pins;
     private final CoordinatorCatalog catalog;
     private final TableChanges tableChanges;
+    private final PlacementWriter placement;
 
     /** Registers handlers, so {@code transport} is not started yet. A new cluster waits for {@code minimumWorkerCount}. */
     public CoordinatorStorage(NodeOptions options, Transport transport, int minimumWorkerCount) {
@@ -50,7 +57,9 @@ public final class CoordinatorStorage implements AutoCloseable {
         new WorkerReports(catalog, pins, holdings, options.configuration().get(StorageSettings.RESTORE_DELAY))
                 .registerHandler(transport, executor);
         tableChanges = new TableChanges(transport.getAddress(), directory, pins, holdings, catalog::beginChange);
+        placement = new PlacementWriter(pins, holdings, new WorkerCalls(holdings));
         registerHandlers(transport, directory);
+        executor.execute(() -> runRackRepairs(options.configuration().get(StorageSettings.REPORT_INTERVAL)));
         executor.execute(() -> tableChanges
                 .getMaintenance()
                 .runRounds(
@@ -121,8 +130,6 @@ public final class CoordinatorStorage implements AutoCloseable {
     private void registerHandlers(Transport transport, StorageDirectory directory) {
         FileTransfer.registerHandler(transport, directory, executor);
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
-        WorkerCalls workerCalls = new WorkerCalls(holdings);
-        PlacementWriter placement = new PlacementWriter(pins, holdings, workerCalls);
         tableChanges.registerHandlers(handlers, this::listTables);
         handlers.register(
                 WorkerAdministration.ADD_WORKER,
@@ -138,6 +145,19 @@ public final class CoordinatorStorage implements AutoCloseable {
             catalog.awaitLease();
             return listTables();
         });
+    }
+
+    private void runRackRepairs(Duration interval) {
+        while (!Thread.currentThread().isInterrupted()) {
+            if (catalog.isMaintenanceCoordinator() && placement.hasFilesInOneRack()) {
+                try (CatalogChange change = catalog.beginChange()) {
+                    placement.spreadOverRacks(change);
+                } catch (IOException | RuntimeException e) {
+                    LOGGER.warn("Cannot copy the files that are in one rack to another now: {}", e.toString());
+                }
+            }
+            LockSupport.parkNanos(interval.toNanos());
+        }
     }
 
     private <T> T changeCatalog(ChangeAction<T> action) throws IOException {

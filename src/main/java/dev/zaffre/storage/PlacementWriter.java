@@ -28,8 +28,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
- * Adds and drains workers. Each is a change of the catalog that keeps the table versions and reassigns their files, so a
- * query either started before it, and the earlier copies outlive that query, or sees all of it.
+ * Adds and drains workers, and restores the spread over racks. Each is a change of the catalog that keeps the table versions
+ * and reassigns their files, so a query either started before it, and the earlier copies outlive that query, or sees all of it.
  */
 final class PlacementWriter {
     private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
@@ -77,11 +77,41 @@ final class PlacementWriter {
         evacuateWorker(workerId, change);
     }
 
+    /** Returns whether {@link #spreadOverRacks} would move a file. */
+    boolean hasFilesInOneRack() {
+        TableSet tables = pins.getCurrent();
+        CopySets ring = Holdings.createRing(
+                workerCalls.listEligibleWorkers(tables.getState().drainedWorkerIds()));
+        return ring.hasSeveralRacks()
+                && tables.listManifests().stream()
+                        .flatMap(manifest -> manifest.parts().stream())
+                        .flatMap(part -> part.entries().stream())
+                        .anyMatch(entry -> needsSecondRack(entry, ring));
+    }
+
+    /** Gives a second rack to the files that were stored while only one was connected. Their first copies stay. */
+    void spreadOverRacks(CatalogChange change) throws IOException {
+        reassignFiles(
+                change,
+                UnaryOperator.identity(),
+                ring -> entry -> needsSecondRack(entry, ring)
+                        ? ring.selectWorkers(
+                                entry.workerIds().getFirst(),
+                                entry.fileId() >>> 1,
+                                entry.workerIds().size())
+                        : entry.workerIds());
+    }
+
+    private boolean needsSecondRack(Manifest.Entry entry, CopySets ring) {
+        return ring.isConfinedToOneRack(entry.workerIds())
+                && !holdings.getHolders(entry.fileId()).isEmpty();
+    }
+
     /** Stops a drained worker, unless a query may use it or a concurrent change has assigned files to it. */
     DrainStatus stopIfUnused(String workerId) {
         Worker worker = holdings.findWorker(workerId);
         if (worker == null) {
-            return new DrainStatus(false, 0);
+            return getAbsentWorkerStatus(workerId);
         }
         Connection connection = worker.connection();
         try {
@@ -97,8 +127,13 @@ final class PlacementWriter {
             if (connection.isOpen()) {
                 throw e;
             }
-            return new DrainStatus(false, 0);
+            return getAbsentWorkerStatus(workerId);
         }
+    }
+
+    /** A change that committed just before the drain may have assigned files to the worker, so the client must repeat the drain. */
+    private DrainStatus getAbsentWorkerStatus(String workerId) {
+        return listAssignedFiles(workerId).isEmpty() ? new DrainStatus(false, 0) : new DrainStatus(true, 1);
     }
 
     private void requireKnownWorker(String workerId, CatalogState state) {

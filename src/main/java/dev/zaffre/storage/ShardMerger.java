@@ -45,12 +45,10 @@ final class ShardMerger {
         }
     }
 
-    /** Throws if one of {@code expectedIds} has no shard, unless several workers all see the same files. */
+    /** Throws if one of {@code expectedIds} has no shard. Even if all others have the same files, it may have more. */
     void requireEveryShard(Set<String> expectedIds) {
         Set<String> absentIds = new TreeSet<>(Sets.difference(expectedIds, Set.copyOf(workerIds)));
-        boolean isSharedDirectory = shards.size() > 1
-                && shards.stream().allMatch(shard -> shard.entries().size() == entriesByFileId.size());
-        if (!absentIds.isEmpty() && !isSharedDirectory) {
+        if (!absentIds.isEmpty()) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,
                     "The table would lack the files on the absent workers " + absentIds

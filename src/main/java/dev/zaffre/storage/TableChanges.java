@@ -31,19 +31,22 @@ final class TableChanges {
 
     /** Handles the changes of {@link TableAdministration}. */
     void registerHandlers(BlockingHandlers handlers, Supplier<TableAdministration.TableList> listTables) {
-        handlers.register(TableAdministration.CHANGE_TABLE, (_, request) -> {
+        handlers.register(TableAdministration.CHANGE_TABLE, (client, request) -> {
             try (CatalogChange change = beginChange.get()) {
+                change.setClient(client);
                 tables.applyChange(request, change);
             }
             return listTables.get();
         });
-        handlers.register(TableAdministration.APPEND_ROWS, (_, request) -> {
+        handlers.register(TableAdministration.APPEND_ROWS, (client, request) -> {
             try (CatalogChange change = beginChange.get()) {
+                change.setClient(client);
                 return rows.appendRows(request, change);
             }
         });
-        handlers.register(TableAdministration.DELETE_ROWS, (_, request) -> {
+        handlers.register(TableAdministration.DELETE_ROWS, (client, request) -> {
             try (CatalogChange change = beginChange.get()) {
+                change.setClient(client);
                 return rows.deleteRows(request, change);
             }
         });

@@ -38,14 +38,14 @@ final class TableWriter {
         String name = resolveName(request, base.getState());
         Manifest manifest =
                 request.action() == Action.DROP ? null : storeFiles(name, requireNonNull(request.source()), base);
-        while (!change.commitTable(base, name, manifest)) {
+        do {
             base = change.readLatestTables();
             name = resolveName(request, base.getState());
             if (manifest != null) {
                 manifest = manifest.withEntries(workerCalls.evacuateFiles(
                         manifest.entries(), base.getState().drainedWorkerIds()));
             }
-        }
+        } while (!change.commitTable(base, name, manifest));
     }
 
     /** Returns the name in the spelling of the existing table, because SQL ignores the case of names. */

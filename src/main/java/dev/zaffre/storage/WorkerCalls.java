@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
@@ -14,7 +15,6 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,12 +117,36 @@ final class WorkerCalls {
         return assigned;
     }
 
-    /** Returns stored {@code entries} without {@code drainedWorkerIds}. A drain moves only committed files, so a change moves its own. */
+    /**
+     * Returns stored {@code entries} once all of their replicas are on connected workers outside {@code drainedWorkerIds}. Drains
+     * and repairs cover only committed files, so a change calls this before each attempt to commit.
+     */
     List<Manifest.Entry> evacuateFiles(List<Manifest.Entry> entries, Set<String> drainedWorkerIds) {
-        return entries.stream().allMatch(entry -> Collections.disjoint(entry.workerIds(), drainedWorkerIds))
-                ? entries
-                : repeatAfterWorkerLoss(
-                        drainedWorkerIds, workers -> storeReplicas(entries, workers, holdings::listSources));
+        return repeatAfterWorkerLoss(drainedWorkerIds, workers -> {
+            Set<String> eligibleIds = Set.copyOf(getIds(workers));
+            List<Manifest.Entry> incomplete = entries.stream()
+                    .filter(entry -> !eligibleIds.containsAll(entry.workerIds())
+                            || !holdings.getHolders(entry.fileId()).containsAll(entry.workerIds()))
+                    .toList();
+            if (incomplete.isEmpty()) {
+                return entries;
+            }
+            incomplete.forEach(this::requireLiveCopy);
+            Map<Long, Manifest.Entry> storedByFileId =
+                    Maps.uniqueIndex(storeReplicas(incomplete, workers, holdings::listSources), Manifest.Entry::fileId);
+            return entries.stream()
+                    .map(entry -> storedByFileId.getOrDefault(entry.fileId(), entry))
+                    .toList();
+        });
+    }
+
+    private void requireLiveCopy(Manifest.Entry entry) {
+        if (holdings.getHolders(entry.fileId()).isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "No live worker has a copy of %s, which was stored on %s; no table was changed"
+                            .formatted(entry.name(), entry.workerIds()));
+        }
     }
 
     static void requireWorkers(int replicaCount, int workerCount) {

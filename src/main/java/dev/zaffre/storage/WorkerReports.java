@@ -84,7 +84,7 @@ final class WorkerReports {
                 isVoter || !report.blobIds().isEmpty() ? tables.getState().listBlobIds() : Set.of();
         Set<Long> fileIds = Sets.union(worker.heldFileIds(), report.damagedFileIds());
         return new Instructions(
-                hasTables,
+                hasTables && catalog.isWorkerRecorded(workerId, tables.getState()),
                 tables.getState().drainedWorkerIds().contains(workerId) ? pins.countPinsThatMayUse(workerId) : 1,
                 // The cached plan may include a version that has just lost its last pin.
                 plan.listMissingFiles(workerId).stream()

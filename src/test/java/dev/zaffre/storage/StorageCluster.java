@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryPool;
@@ -184,6 +185,10 @@ final class StorageCluster implements AutoCloseable {
 
     CoordinatorStorage getWriter() {
         return coordinators.get(WRITER).storage();
+    }
+
+    NodeAddress getWriterAddress() {
+        return coordinators.get(WRITER).transport().getAddress();
     }
 
     TableList changeTable(String coordinatorId, TableChange change) {

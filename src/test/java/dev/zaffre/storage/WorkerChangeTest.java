@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerChangeTest {
     private static final int FILE_COUNT = 12;
@@ -111,12 +112,12 @@ class WorkerChangeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "true, true"})
-    void aTableChangeContinuesWithoutAWorkerThatDies(boolean isOnWorkers, boolean diesInImport) {
+    @ValueSource(booleans = {false, true})
+    void aTableChangeContinuesWithoutAWorkerThatDies(boolean isOnWorkers) {
         startCluster(3, 2);
         Source source = new Source(cluster.getDataDirectory().resolve("t").toString(), isOnWorkers, 2);
 
-        try (Transport _ = cluster.startDyingWorker("worker-3", diesInImport ? IMPORT_DIRECTORY : COPY_FILES)) {
+        try (Transport _ = cluster.startDyingWorker("worker-3", COPY_FILES)) {
             cluster.changeTable(WRITER, new TableChange(Action.ADD, "u", source));
         }
 
@@ -137,6 +138,25 @@ class WorkerChangeTest {
             assertThatThrownBy(() -> cluster.changeTable(WRITER, change)).hasMessageContaining(message);
         }
         waitUntil("the files of the aborted change are deleted", () -> countCopies(2) == 2 * FILE_COUNT);
+    }
+
+    @Test
+    void equalFilesOnTheOtherWorkersAreImportedOnlyOnceAWorkerThatDiedIsDrained() {
+        startCluster(3, 2);
+        TableChange change = new TableChange(
+                Action.ADD,
+                "u",
+                new Source(cluster.getDataDirectory().resolve("t").toString(), true, 2));
+        try (Transport _ = cluster.startDyingWorker("worker-3", IMPORT_DIRECTORY)) {
+            assertThatThrownBy(() -> cluster.changeTable(WRITER, change))
+                    .hasMessageContaining("absent workers [worker-3]");
+        }
+
+        drainWorker("worker-3");
+        cluster.changeTable(WRITER, change);
+
+        waitUntil("each file has two copies", () -> countCopies(3) == 2 * 2 * FILE_COUNT);
+        assertThat(cluster.readTable("u")).isEqualTo(cluster.readTable("t"));
     }
 
     @Test

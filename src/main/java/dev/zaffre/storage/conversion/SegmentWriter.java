@@ -13,6 +13,7 @@ import dev.zaffre.common.Json;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.manifest.DataFile;
+import dev.zaffre.storage.manifest.DiskReserve;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetFile;
@@ -145,6 +146,7 @@ public final class SegmentWriter implements AutoCloseable {
         for (Vector vector : batch.columns()) {
             try (MemoryContext chunkMemory = memory.createChild()) {
                 Chunk chunk = ChunkEncoder.encode(vector, batch.rowCount(), chunkMemory);
+                DiskReserve.requireSpace(path, chunk.getBytes().size());
                 chunks.add(StoredChunk.describe(chunk, channel.position()));
                 FileChannels.writeFully(channel, chunk.getBytes().asByteBuffer());
             }

@@ -49,7 +49,12 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
             GarbageCollector.ofBlobs(directory)
                     .recordHistory(stored.group().id().historyId(), Set.of());
         }
-        directory.writeBytes(StorageDirectory.CATALOG_NAME, MetadataCodec.encode(stored));
+        byte[] bytes = MetadataCodec.encode(stored);
+        // Only a commit can free a disk that an earlier release, or another program, has filled.
+        if (directory.getFreeBytes() < bytes.length) {
+            GarbageCollector.evictHistories(directory);
+        }
+        directory.writeBytes(StorageDirectory.CATALOG_NAME, bytes);
     }
 
     private boolean isFormat3() {

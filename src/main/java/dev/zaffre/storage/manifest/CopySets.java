@@ -105,8 +105,14 @@ public final class CopySets {
                 .toList();
     }
 
+    /** Returns whether {@code assignedIds} are several workers of one rack, although the ring has another rack. */
+    public boolean isConfinedToOneRack(List<String> assignedIds) {
+        return assignedIds.size() > 1
+                && assignedIds.stream().allMatch(id -> containsWorker(id) && shareRack(id, assignedIds.getFirst()));
+    }
+
     /** Returns whether the racks rule out some combinations of workers for a file. */
-    boolean hasSeveralRacks() {
+    public boolean hasSeveralRacks() {
         return hasSeveralRacks;
     }
 

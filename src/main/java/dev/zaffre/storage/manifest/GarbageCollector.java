@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class GarbageCollector<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
+    private static final String DATA_HISTORY_NAME = "data.history";
+    private static final String BLOB_HISTORY_NAME = "manifest.history";
 
     /** A version of the catalog, read under a lease. {@code oldestOpenGeneration} is the maximum if no change is open. */
     public record Horizon(long historyId, long generation, long oldestOpenGeneration) {
@@ -54,11 +56,17 @@ public final class GarbageCollector<T> {
     }
 
     public static GarbageCollector<Long> ofDataFiles(StorageDirectory directory) {
-        return new GarbageCollector<>(directory, "data.history");
+        return new GarbageCollector<>(directory, DATA_HISTORY_NAME);
     }
 
     public static GarbageCollector<String> ofBlobs(StorageDirectory directory) {
-        return new GarbageCollector<>(directory, "manifest.history");
+        return new GarbageCollector<>(directory, BLOB_HISTORY_NAME);
+    }
+
+    /** Frees the disk blocks of the histories until the next round. Their loss would only retain more files. */
+    static void evictHistories(StorageDirectory directory) throws IOException {
+        directory.evictFile(BLOB_HISTORY_NAME);
+        directory.evictFile(DATA_HISTORY_NAME);
     }
 
     /** Call it before a file is stored, or an existing one is used in its place. */
@@ -85,6 +93,7 @@ public final class GarbageCollector<T> {
                 deleter.deleteFile(id);
             }
         }
+        directory.restoreEvictedFile(historyFileName);
     }
 
     /** Returns those of {@code unreferencedIds} that the history has never referred to, as text. */

@@ -14,8 +14,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,6 +43,11 @@ public final class StorageDirectory {
     private static final Pattern VALID_NAME = Pattern.compile("[0-9a-z][0-9a-z.]*");
 
     private final Path root;
+    private final AtomicLong pendingCopyBytes = new AtomicLong();
+
+    /** By name, the content of the files that {@link #evictFile} has removed from the disk. */
+    private final Map<String, byte[]> evictedFiles = new ConcurrentHashMap<>();
+
     private volatile boolean isRootDurable;
 
     /** Writes the content of a new file. */
@@ -110,10 +118,18 @@ public final class StorageDirectory {
         writeBytes(getIndexName(index.file().id()), MetadataCodec.encode(index));
     }
 
-    /** Stores a copy of a data file, and then its index, which marks it as complete. */
+    /** Stores a copy of a data file, and then its index, which marks it as complete. It leaves the {@link DiskReserve} free. */
     public void writeCopy(FileIndex index, ContentWriter content) throws IOException {
-        writeFile(getDataName(index.file().id()), content);
-        writeIndex(index);
+        byte[] indexBytes = MetadataCodec.encode(index);
+        long byteCount = index.file().size() + indexBytes.length;
+        long pendingBytes = pendingCopyBytes.addAndGet(byteCount);
+        try {
+            DiskReserve.requireSpace(PrivateDirectories.createDirectory(root), pendingBytes);
+            writeFile(getDataName(index.file().id()), content);
+            writeBytes(getIndexName(index.file().id()), indexBytes);
+        } finally {
+            pendingCopyBytes.addAndGet(-byteCount);
+        }
     }
 
     /** Makes the file at {@code source} readable as a copy, until {@link #deleteLinks}. */
@@ -177,11 +193,32 @@ public final class StorageDirectory {
         }
     }
 
+    /** Moves a small file to memory until {@link #restoreEvictedFile}. It must be safe to lose the file in a crash. */
+    synchronized void evictFile(String name) throws IOException {
+        byte[] bytes = readBytes(name);
+        if (bytes != null) {
+            evictedFiles.put(name, bytes);
+            Files.deleteIfExists(resolve(name));
+        }
+    }
+
+    synchronized void restoreEvictedFile(String name) throws IOException {
+        byte[] bytes = evictedFiles.get(name);
+        if (bytes != null && Files.notExists(resolve(name))) {
+            writeBytes(name, bytes);
+        }
+        evictedFiles.remove(name);
+    }
+
+    long getFreeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
     byte @Nullable [] readBytes(String name) {
         try {
             return Files.readAllBytes(resolve(name));
         } catch (NoSuchFileException e) {
-            return null;
+            return evictedFiles.get(name);
         } catch (IOException e) {
             if (IoErrors.isTransient(e)) {
                 throw new UncheckedIOException(IoErrors.describeError(e), e);

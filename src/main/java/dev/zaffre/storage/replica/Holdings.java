@@ -1,5 +1,6 @@
 package dev.zaffre.storage.replica;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.manifest.CopySets;
@@ -88,6 +89,11 @@ public final class Holdings {
     /** Returns the workers in the order of their ids. */
     public synchronized List<Worker> listWorkers() {
         return List.copyOf(workers.values());
+    }
+
+    /** Returns the workers that have reported to this process, including those that are absent now. */
+    public synchronized Set<String> listJoinedWorkerIds() {
+        return Set.copyOf(Sets.union(workers.keySet(), removalNanosByWorkerId.keySet()));
     }
 
     /** Returns the connected workers that are silent or cut off from other workers. */

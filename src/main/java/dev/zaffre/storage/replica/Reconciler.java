@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,19 +125,25 @@ public final class Reconciler {
                         .multipliedBy(copies.size() - 1)
                         .plus(COPY_RETRY_DELAY.multipliedBy(COPY_RETRY_COUNT))
                         .toNanos();
-        List<CompletableFuture<Optional<IOException>>> results;
+        AtomicReference<@Nullable IOException> firstFailure = new AtomicReference<>();
+        List<CompletableFuture<Void>> results;
         try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_COPY_COUNT)) {
             results = copies.stream()
-                    .map(copy -> CompletableFuture.supplyAsync(() -> copyWithRetries(copy, deadlineNanos), executor))
+                    .map(copy -> CompletableFuture.runAsync(
+                            () -> {
+                                if (firstFailure.get() == null) {
+                                    copyWithRetries(copy, deadlineNanos)
+                                            .ifPresent(e -> firstFailure.compareAndSet(null, e));
+                                }
+                            },
+                            executor))
                     .toList();
         }
-        Optional<IOException> failure = results.stream()
-                .map(CompletableFuture::join)
-                .flatMap(Optional::stream)
-                .findFirst();
+        results.forEach(CompletableFuture::join);
         reportFiles();
-        if (failure.isPresent()) {
-            throw failure.get();
+        IOException failure = firstFailure.get();
+        if (failure != null) {
+            throw failure;
         }
     }
 

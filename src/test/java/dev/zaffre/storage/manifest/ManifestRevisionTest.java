@@ -20,11 +20,11 @@ import net.jqwik.api.Property;
 class ManifestRevisionTest {
     private final Map<String, byte[]> blobs = new HashMap<>();
 
-    @Property(tries = 2, seed = "18")
+    @Property(tries = 3, seed = "18")
     void aRevisionHasTheExpectedFilesAndStoresOnlyTheChangedParts(@ForAll Random random) throws IOException {
         List<Manifest.Entry> expected = new ArrayList<>(createEntries(random, 8_000));
         ManifestIndex table = storeManifest(createManifest(expected), null);
-        for (int step = 0; step < 8; step++) {
+        for (int step = 0; step < 12; step++) {
             ManifestRevision revision = new ManifestRevision(table);
             int start = random.nextInt(expected.size() - 1_000);
             List<Manifest.Entry> removed = List.copyOf(expected.subList(start, start + random.nextInt(1, 1_000)));

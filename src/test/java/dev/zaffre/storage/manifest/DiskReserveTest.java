@@ -1,0 +1,49 @@
+package dev.zaffre.storage.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskReserveTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aCopyThatWouldFillTheDiskIsRefusedBeforeItIsWritten() throws IOException {
+        StorageDirectory directory = new StorageDirectory(root);
+        FileIndex large = createIndex(1, root.toFile().getTotalSpace() - 1);
+
+        assertThatThrownBy(() -> directory.writeCopy(large, _ -> {})).hasMessageContaining("reserved for the catalog");
+        directory.writeCopy(createIndex(2, 0), _ -> {});
+
+        assertThat(directory.listFileIds()).containsExactly(2L);
+    }
+
+    @Test
+    void anEvictedHistoryStillPermitsDeletionsAndIsThenWrittenAgain() throws IOException {
+        StorageDirectory directory = new StorageDirectory(root);
+        GarbageCollector<Long> collector = GarbageCollector.ofDataFiles(directory);
+        collector.recordHistory(7, Set.of());
+        List<Long> deletedIds = new ArrayList<>();
+
+        GarbageCollector.evictHistories(directory);
+        assertThat(directory.resolve("data.history")).doesNotExist();
+        collector.deleteGarbage(new Horizon(7, 1, Long.MAX_VALUE), Set.of(5L), Set.of(), deletedIds::add);
+
+        assertThat(deletedIds).containsExactly(5L);
+        assertThat(directory.resolve("data.history")).exists();
+    }
+
+    private static FileIndex createIndex(long fileId, long size) {
+        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(size, DataFile.BLOCK_SIZE))];
+        return new FileIndex(new DataFile(fileId, "t/a.parquet", size, checksums), null, null, null);
+    }
+}
