@@ -15,6 +15,8 @@ import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.Optimizer;
 import dev.zaffre.sql.parser.Lexer;
+import dev.zaffre.sql.parser.ParameterContexts;
+import dev.zaffre.sql.parser.ParameterType;
 import dev.zaffre.sql.parser.Parameters;
 import dev.zaffre.sql.parser.QueryParser;
 import dev.zaffre.sql.parser.Token;
@@ -84,12 +86,22 @@ public final class QueryPlanner {
         return new QueryPlanner(catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0).plan(statement);
     }
 
-    /** Checks a statement whose parameters have no values yet, by planning it with NULL for each. */
     public StatementDescription describe(String sql) {
-        List<Token> tokens = Lexer.tokenize(sql);
-        Parameters parameters = Parameters.bindNulls(tokens);
-        QueryPlan plan = parameters.isEmpty() ? plan(sql) : planStatement(tokens, parameters, getGeneration(), null);
-        return new StatementDescription(plan.columns(), parameters.listSuggestedTypes());
+        return describe(new SqlStatement(sql));
+    }
+
+    /** Checks {@code statement} by planning it. If it has no values, each parameter is NULL. */
+    public StatementDescription describe(SqlStatement statement) {
+        List<Token> tokens = Lexer.tokenize(statement.text());
+        Parameters parameters = statement.parameters().isEmpty()
+                ? Parameters.bindNulls(tokens)
+                : Parameters.bindValues(tokens, statement.parameters());
+        ParameterContexts contexts = new ParameterContexts();
+        QueryPlan plan = parameters.isEmpty()
+                ? plan(statement)
+                : contexts.observePlanning(() -> planStatement(tokens, parameters, getGeneration(), null));
+        List<ParameterType> types = parameters.listSuggestedTypes();
+        return new StatementDescription(plan.columns(), types, contexts.listTypes(types));
     }
 
     private QueryPlan planStatement(

@@ -25,7 +25,7 @@ public record SqlStatement(String text, List<Literal> parameters) {
         this(text, List.of());
     }
 
-    /** Binds booleans, numbers, strings, byte arrays, LocalDates and LocalDateTimes, or throws INVALID_VALUE. */
+    /** Binds booleans, numbers, strings, byte arrays, LocalDates, LocalDateTimes and Literals, or throws INVALID_VALUE. */
     public static SqlStatement create(String text, List<? extends @Nullable Object> values) {
         UserText.requireUnicode(text, "The SQL text");
         List<Literal> parameters = new ArrayList<>();
@@ -53,6 +53,7 @@ public record SqlStatement(String text, List<Literal> parameters) {
     private static Literal toLiteral(@Nullable Object value) {
         return switch (value) {
             case null -> new Literal(Type.VARCHAR, null);
+            case Literal literal -> literal;
             case String _ -> Literal.of(Type.VARCHAR, value);
             case Boolean _ -> Literal.of(Type.BOOLEAN, value);
             case Byte _, Short _, Integer _ -> Literal.of(Type.INTEGER, value);

@@ -1,6 +1,7 @@
 package dev.zaffre.sql;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.sql.parser.ParameterContexts.ContextType;
 import dev.zaffre.sql.parser.ParameterType;
 import java.util.List;
 
@@ -8,6 +9,8 @@ import java.util.List;
  * What is known about a statement before its parameters have values.
  *
  * @param columns the result's columns; the type of one that is computed from a parameter can change with the value
- * @param parameterTypes the type that each parameter's context suggests, or VARCHAR
+ * @param parameterTypes the type in which a Flight SQL client should send each parameter
+ * @param contextTypes the type to which the binder converts each parameter that has no type of its own
  */
-public record StatementDescription(List<Column> columns, List<ParameterType> parameterTypes) {}
+public record StatementDescription(
+        List<Column> columns, List<ParameterType> parameterTypes, List<ContextType> contextTypes) {}

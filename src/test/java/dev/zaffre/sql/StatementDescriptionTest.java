@@ -22,10 +22,32 @@ class StatementDescriptionTest {
             SELECT 1 FROM customer_profile WHERE customer_id IN (?, ?)          | [BIGINT, BIGINT]
             SELECT 1 FROM sales WHERE sale_time > now() - ?::int * INTERVAL '1 day' | [EXACT]
             SELECT round(amount, ?::int), substring(channel, ?::int) FROM sales | [EXACT, EXACT]
+            SELECT quantity * ? / store_id, amount / ?, quantity / ?::int FROM sales | [DIVIDED, EXACT, EXACT]
+            SELECT 1 FROM customer_profile WHERE customer_id = 1 AND ($1 = 0 OR customer_id = $1) | [BIGINT]
+            SELECT 1 FROM sales WHERE sale_id % 10 = ? HAVING count(*) < ?      | [EXACT, RANGE_BOUND]
             EXPLAIN SELECT 1 WHERE EXISTS (SELECT 1 FROM sales WHERE sale_id = ?) | [BIGINT]
             """)
     void aParameterHasTheTypeOfItsContext(String sql, String expectedTypes) {
         assertThat(PLANNER.describe(sql).parameterTypes()).hasToString(expectedTypes);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT ?, ?::text::date, try_cast(? AS int), abs(?), ? * ? LIMIT ?  | VARCHAR VARCHAR VARCHAR DECIMAL DECIMAL DECIMAL BIGINT
+            SELECT amount * $1, quantity / $2 FROM sales WHERE quantity > $1    | DECIMAL INTEGER
+            SELECT 1 FROM sales WHERE (sale_time, sale_id) > (?, ?)             | TIMESTAMP BIGINT
+            SELECT 1 FROM sales WHERE $1 IS NULL OR $1 IN (SELECT sale_date FROM sales) | DATE
+            SELECT sale_time FROM sales INTERSECT SELECT ?                      | TIMESTAMP
+            SELECT * FROM generate_series(?, ?, INTERVAL '1 hour')              | TIMESTAMP TIMESTAMP
+            SELECT lead(sale_time, 1, ?) OVER (ORDER BY sale_id) FROM sales     | TIMESTAMP
+            SELECT least(now(), ?), (?)::timestamptz, now() - ? > INTERVAL '1 day' | zoned zoned zoned
+            SELECT 1 FROM sales WHERE sale_time BETWEEN ? AND now()             | TIMESTAMP
+            """)
+    void theBinderReportsTheTypeThatItConvertsAParameterTo(String sql, String expectedTypes) {
+        assertThat(PLANNER.describe(sql).contextTypes())
+                .extracting(context ->
+                        context.isZoned() ? "zoned" : context.type().kind().name())
+                .containsExactly(expectedTypes.split(" "));
     }
 
     @Test

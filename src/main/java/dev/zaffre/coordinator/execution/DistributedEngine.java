@@ -85,8 +85,8 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     }
 
     @Override
-    public StatementDescription describeStatement(String sql) {
-        return readCatalog(() -> planner.describe(sql));
+    public StatementDescription describeStatement(SqlStatement statement) {
+        return readCatalog(() -> planner.describe(statement));
     }
 
     private <T> T readCatalog(Supplier<T> reader) {

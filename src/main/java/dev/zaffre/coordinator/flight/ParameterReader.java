@@ -6,7 +6,9 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the one row of values that a client binds to a prepared statement, from the messages of an Arrow stream. */
 final class ParameterReader {
     private final List<@Nullable Object> values = new ArrayList<>();
+    private final Set<Integer> roundedIndexes = new HashSet<>();
     private @Nullable Schema schema;
     private long rowCount;
 
@@ -48,6 +51,11 @@ final class ParameterReader {
         return values;
     }
 
+    /** Returns the indexes of the values that {@link ParameterFields#isRoundedComparand} holds for. */
+    Set<Integer> getRoundedIndexes() {
+        return roundedIndexes;
+    }
+
     private void readBatch(RecordBatch batch, ByteBuffer body) {
         Schema fields = requireNonNull(schema, "a batch precedes the schema");
         rowCount += Math.clamp(batch.length(), 0, Integer.MAX_VALUE);
@@ -62,7 +70,11 @@ final class ParameterReader {
             ArrowRowDecoder row = new ArrowRowDecoder(batch, body);
             for (int index = 0; index < fields.fieldsLength(); index++) {
                 Field field = fields.fields(index);
-                values.add(ParameterFields.restoreValue(field, row.decodeValue(field)));
+                Object value = row.decodeValue(field);
+                values.add(ParameterFields.restoreValue(field, value));
+                if (ParameterFields.isRoundedComparand(field, value)) {
+                    roundedIndexes.add(index);
+                }
             }
         }
     }

@@ -65,8 +65,8 @@ final class ParameterUpload implements StreamObserver<FlightData> {
                 throw new ZaffreException(ErrorCode.INVALID_REQUEST, "The DoPut call has no message");
             }
             ByteString result = DoPutPreparedStatementResult.newBuilder()
-                    .setPreparedStatementHandle(
-                            StatementHandles.encodeHandle(SqlStatement.create(sql, reader.getValues())))
+                    .setPreparedStatementHandle(StatementHandles.encodeHandle(
+                            SqlStatement.create(sql, reader.getValues()), reader.getRoundedIndexes()))
                     .build()
                     .toByteString();
             results.onNext(PutResult.newBuilder().setAppMetadata(result).build());
@@ -88,6 +88,7 @@ final class ParameterUpload implements StreamObserver<FlightData> {
         }
         return StatementHandles.decodeHandle(FlightSqlUtils.unpackOrThrow(command, CommandPreparedStatementQuery.class)
                         .getPreparedStatementHandle())
+                .statement()
                 .text();
     }
 

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.flight;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.ByteString;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
@@ -12,6 +13,8 @@ import dev.zaffre.sql.SqlStatement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,27 +25,39 @@ final class StatementHandles {
     /** The digits, a sign, a leading zero and a point. Parsing takes quadratic time. */
     private static final int MAX_DECIMAL_LENGTH = Type.MAX_PRECISION + 3;
 
+    /** The values at {@code roundedIndexes} may have been rounded, which was harmless when they were prepared. */
+    record BoundStatement(SqlStatement statement, List<Integer> roundedIndexes) {}
+
     private record Content(String sql, List<Parameter> parameters) {}
 
-    private record Parameter(Type type, @Nullable String text) {}
+    private record Parameter(
+            Type type,
+            @Nullable String text,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRounded) {}
 
     private StatementHandles() {}
 
-    static ByteString encodeHandle(SqlStatement statement) {
-        List<Parameter> parameters = statement.parameters().stream()
-                .map(literal -> new Parameter(literal.type(), literal.text()))
-                .toList();
+    static ByteString encodeHandle(SqlStatement statement, Set<Integer> roundedIndexes) {
+        List<Parameter> parameters = new ArrayList<>();
+        for (Literal literal : statement.parameters()) {
+            parameters.add(new Parameter(literal.type(), literal.text(), roundedIndexes.contains(parameters.size())));
+        }
         return ByteString.copyFromUtf8(
                 Json.TEXT.valueToTree(new Content(statement.text(), parameters)).toString());
     }
 
     /** The client could have changed the handle, so its values are checked like new ones. */
-    static SqlStatement decodeHandle(ByteString handle) {
+    static BoundStatement decodeHandle(ByteString handle) {
         try {
             Content content = Json.TEXT.readValue(handle.toByteArray(), Content.class);
             List<@Nullable Object> values = new ArrayList<>();
             content.parameters().forEach(parameter -> values.add(parseValue(parameter)));
-            return SqlStatement.create(requireNonNull(content.sql()), values);
+            return new BoundStatement(
+                    SqlStatement.create(requireNonNull(content.sql()), values),
+                    IntStream.range(0, values.size())
+                            .filter(index -> content.parameters().get(index).isRounded())
+                            .boxed()
+                            .toList());
         } catch (IOException | RuntimeException e) {
             throw new ZaffreException(ErrorCode.INVALID_REQUEST, "The prepared statement handle is malformed", e);
         }

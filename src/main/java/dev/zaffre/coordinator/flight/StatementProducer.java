@@ -5,12 +5,16 @@ import static dev.zaffre.coordinator.flight.FlightErrors.convertFailures;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import dev.zaffre.coordinator.arrow.ArrowSchemas;
+import dev.zaffre.coordinator.flight.StatementHandles.BoundStatement;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
+import dev.zaffre.sql.parser.ParameterType;
 import io.grpc.Context;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.flight.Action;
 import org.apache.arrow.flight.CancelFlightInfoRequest;
@@ -67,13 +71,22 @@ final class StatementProducer extends MetadataProducer {
     @Override
     public FlightInfo getFlightInfoStatement(
             CommandStatementQuery command, CallContext context, FlightDescriptor descriptor) {
-        return submitQuery(new SqlStatement(command.getQuery()), context, descriptor);
+        return describeQuery(submitQuery(new SqlStatement(command.getQuery()), context), descriptor);
     }
 
     @Override
     public FlightInfo getFlightInfoPreparedStatement(
             CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
-        return submitQuery(StatementHandles.decodeHandle(command.getPreparedStatementHandle()), context, descriptor);
+        BoundStatement bound = StatementHandles.decodeHandle(command.getPreparedStatementHandle());
+        Query query = submitQuery(bound.statement(), context);
+        try {
+            // A check before the submission would miss a table change between the two.
+            createChecks(bound.statement().text(), context).checkRoundedValues(bound.roundedIndexes());
+        } catch (RuntimeException e) {
+            registry.deleteQuery(query);
+            throw e;
+        }
+        return describeQuery(query, descriptor);
     }
 
     @Override
@@ -87,6 +100,7 @@ final class StatementProducer extends MetadataProducer {
             CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
         return describeResult(
                 StatementHandles.decodeHandle(command.getPreparedStatementHandle())
+                        .statement()
                         .text(),
                 context);
     }
@@ -99,12 +113,14 @@ final class StatementProducer extends MetadataProducer {
     @Override
     public void createPreparedStatement(
             ActionCreatePreparedStatementRequest request, CallContext context, StreamListener<Result> listener) {
-        StatementDescription description = describeStatement(request.getQuery(), context);
+        StatementDescription description = describeStatement(new SqlStatement(request.getQuery()), context);
+        List<ParameterType> types =
+                createChecks(request.getQuery(), context).resolveAmbiguities(description.parameterTypes());
         ActionCreatePreparedStatementResult result = ActionCreatePreparedStatementResult.newBuilder()
-                .setPreparedStatementHandle(StatementHandles.encodeHandle(new SqlStatement(request.getQuery())))
+                .setPreparedStatementHandle(
+                        StatementHandles.encodeHandle(new SqlStatement(request.getQuery()), Set.of()))
                 .setDatasetSchema(serializeSchema(FlightSchemas.describeColumns(description.columns())))
-                .setParameterSchema(
-                        serializeSchema(ParameterFields.describeParameters(description.parameterTypes(), context)))
+                .setParameterSchema(serializeSchema(ParameterFields.describeParameters(types, context)))
                 .build();
         listener.onNext(new Result(Any.pack(result).toByteArray()));
         listener.onCompleted();
@@ -133,11 +149,14 @@ final class StatementProducer extends MetadataProducer {
         listener.onCompleted();
     }
 
-    private FlightInfo submitQuery(SqlStatement statement, CallContext context, FlightDescriptor descriptor) {
+    private Query submitQuery(SqlStatement statement, CallContext context) {
         // An invalid header fails here, before it leaves a query without a reader.
         ResultSender.parseBatchRowCount(context);
-        Query query = awaitResult(
+        return awaitResult(
                 registry.submitQuery(CallAuthenticator.getUser(context), /* connection= */ 0, statement, false));
+    }
+
+    private FlightInfo describeQuery(Query query, FlightDescriptor descriptor) {
         TicketStatementQuery ticket = TicketStatementQuery.newBuilder()
                 .setStatementHandle(ByteString.copyFromUtf8(query.getId()))
                 .build();
@@ -145,13 +164,17 @@ final class StatementProducer extends MetadataProducer {
     }
 
     private SchemaResult describeResult(String sql, CallContext context) {
-        return new SchemaResult(
-                FlightSchemas.describeColumns(describeStatement(sql, context).columns()));
+        return new SchemaResult(FlightSchemas.describeColumns(
+                describeStatement(new SqlStatement(sql), context).columns()));
     }
 
-    private StatementDescription describeStatement(String sql, CallContext context) {
-        return awaitResult(
-                registry.submitPlanning(CallAuthenticator.getUser(context), sql, () -> catalog.describeStatement(sql)));
+    private ParameterChecks createChecks(String sql, CallContext context) {
+        return new ParameterChecks(sql, statement -> describeStatement(statement, context));
+    }
+
+    private StatementDescription describeStatement(SqlStatement statement, CallContext context) {
+        return awaitResult(registry.submitPlanning(
+                CallAuthenticator.getUser(context), statement.text(), () -> catalog.describeStatement(statement)));
     }
 
     /** Waits for {@code future}, and cancels it if the client cancels the call first. */

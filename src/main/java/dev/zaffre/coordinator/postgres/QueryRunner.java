@@ -50,13 +50,13 @@ final class QueryRunner {
     /** Describes the query within {@code statement}. Without one, the description is empty. */
     StatementDescription describeQuery(PreparedStatement statement) {
         if (statement.getCommand().findQuery().isEmpty()) {
-            return new StatementDescription(List.of(), List.of());
+            return new StatementDescription(List.of(), List.of(), List.of());
         }
         String sql = translateQuery(
                         statement,
                         Arrays.asList(new Object[statement.getParameterOids().size()]))
                 .text();
-        return runPlanning(sql, () -> catalog.describeStatement(sql));
+        return runPlanning(sql, () -> catalog.describeStatement(new SqlStatement(sql)));
     }
 
     ResultCursor startQuery(PreparedStatement statement, List<@Nullable Object> values) {

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.query;
 
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
 import java.util.List;
 
@@ -8,6 +9,6 @@ import java.util.List;
 public interface QueryCatalog {
     List<TableSchema> listTables();
 
-    /** Plans {@code sql} without parameter values, or throws a ZaffreException. It belongs on a planning thread. */
-    StatementDescription describeStatement(String sql);
+    /** Plans {@code statement}, which may omit its values, or throws a ZaffreException. It belongs on a planning thread. */
+    StatementDescription describeStatement(SqlStatement statement);
 }

@@ -12,6 +12,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.TypeName;
 import java.util.List;
 
@@ -26,6 +27,10 @@ final class Casts {
 
     static Expression bind(Expression value, TypeName target) {
         Type type = resolveType(target, value);
+        if (target.name().equals("timestamptz")) {
+            ParameterContexts.recordInstant(value);
+        }
+        ParameterContexts.recordCast(value, target.toleratesErrors() ? Type.VARCHAR : type);
         if (!Coercions.isUntyped(value) && !isCastable(value.type(), type)) {
             throw createInvalidError("Cannot cast " + value.type() + " to " + type);
         }

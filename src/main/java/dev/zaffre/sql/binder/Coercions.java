@@ -15,6 +15,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.ParameterContexts;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -47,6 +48,7 @@ final class Coercions {
         if (!(value instanceof Literal literal) || !isUntyped(literal)) {
             return value;
         }
+        ParameterContexts.recordCoercion(literal, otherType);
         String text = Objects.requireNonNullElse(literal.text(), "").strip();
         if (otherType.isExactNumeric() && text.matches("[+-]?(\\d{1,38}(\\.\\d{0,38})?|\\.\\d{1,38})")) {
             BigDecimal number = new BigDecimal(text);
@@ -60,7 +62,11 @@ final class Coercions {
     }
 
     static Literal parseLiteral(Literal literal, Type type) {
-        if (literal.text() == null || type.equals(Type.VARCHAR)) {
+        ParameterContexts.recordCoercion(literal, type);
+        if (type.equals(literal.type())) {
+            return literal;
+        }
+        if (literal.text() == null) {
             return new Literal(type, literal.text());
         }
         if (cast(literal, type) instanceof Literal parsed) {
@@ -160,7 +166,8 @@ final class Coercions {
 
     /** Returns {@code value} as a number, or throws INVALID_SQL if it is none. */
     static Expression requireNumber(Expression value) {
-        Expression number = adapt(value, Type.INTEGER);
+        // A driver would truncate a fraction for a parameter that is described as an integer.
+        Expression number = adapt(value, ParameterContexts.isUnresolved(value) ? Type.decimal(1, 0) : Type.INTEGER);
         if (!Types.isNumeric(number.type())) {
             throw createInvalidError("Expected a number, not " + number.type());
         }

@@ -20,6 +20,7 @@ import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.ParameterType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -215,6 +216,10 @@ final class ExpressionBinder {
         List<Expression> values =
                 comparesDurations ? operands.stream().map(this::bindDuration).toList() : bindOperands(name, operands);
         suggestParameterTypes(operands, index -> new ParameterTypes(context.columns).deriveType(name, values, index));
+        if (!context.source.parameters().isEmpty() && ParameterTypes.isIntegerDivision(name, values)) {
+            suggestParameterTypes(
+                    ParameterTypes.findNumericTerms(call).toList(), _ -> Optional.of(ParameterTypes.DIVIDED_NUMBER));
+        }
         return () -> switch (name) {
             case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
             case Operation.OUTER_COLUMN, Operation.KEY_COPY -> values.getFirst();
@@ -229,9 +234,15 @@ final class ExpressionBinder {
 
     private List<Expression> bindOperands(String name, List<RexNode> operands) {
         boolean isCase = name.equals("case");
-        if (!(isCase || name.equals("coalesce"))) {
-            return bindAll(operands);
+        List<Expression> values =
+                isCase || name.equals("coalesce") ? bindBranches(isCase, operands) : bindAll(operands);
+        if (values.stream().anyMatch(ParameterContexts::isUnresolved)) {
+            TimeZones.recordInstantParameters(name, operands, values);
         }
+        return values;
+    }
+
+    private List<Expression> bindBranches(boolean isCase, List<RexNode> operands) {
         Expression enclosingCondition = branchCondition;
         List<Expression> values = new ArrayList<>();
         for (RexNode operand : operands) {
@@ -295,7 +306,7 @@ final class ExpressionBinder {
 
     private Supplier<Expression> prepareFieldOfDifference(String name, List<RexNode> operands) {
         Expression field = bind(operands.getFirst());
-        List<Expression> terms = bindAll(getOperands(operands.getLast()));
+        List<Expression> terms = bindOperands("-", getOperands(operands.getLast()));
         if (terms.stream().allMatch(term -> Types.isTemporal(term.type()) || Coercions.isUntyped(term))) {
             return () -> Interval.subtract(terms.getFirst(), terms.getLast())
                     .extractField(Functions.requireConstantText(field, "A date or time field"));
@@ -308,7 +319,7 @@ final class ExpressionBinder {
         if (!isDifference(node)) {
             return bindInterval(node).toMicroseconds();
         }
-        List<Expression> times = bindAll(getOperands(node));
+        List<Expression> times = bindOperands("-", getOperands(node));
         return Interval.subtract(times.getFirst(), times.getLast()).toMicroseconds();
     }
 

@@ -2,7 +2,9 @@ package dev.zaffre.sql.binder;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
@@ -15,10 +17,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.calcite.rex.RexNode;
 
-/** Derives the type of a parameter from the call around it. Drivers need one before they accept a value. */
+/** Derives the type in which a Flight SQL client should send a parameter, from the call around it. */
 record ParameterTypes(ColumnRegistry columns) {
     static final ParameterType CONDITION = new ParameterType(Type.BOOLEAN);
+    static final ParameterType DIVIDED_NUMBER = new ParameterType(Type.DOUBLE, Conversion.DIVIDED);
 
     private static final ParameterType EXACT_NUMBER = new ParameterType(Type.DOUBLE, Conversion.EXACT);
     private static final Set<String> LOGICAL_NAMES = Set.of(Operation.CONDITION, "and", "or", "not");
@@ -43,6 +48,29 @@ record ParameterTypes(ColumnRegistry columns) {
         return target.isExactNumeric() && fitsDouble(target) ? EXACT_NUMBER : new ParameterType(target);
     }
 
+    /** Returns whether the call {@code name} truncates if its untyped operands are integers. */
+    static boolean isIntegerDivision(String name, List<Expression> operands) {
+        return name.equals("/")
+                && !operands.stream().allMatch(Coercions::isUntyped)
+                && operands.stream()
+                        .allMatch(operand ->
+                                Coercions.isUntyped(operand) || operand.type().isInteger());
+    }
+
+    /** Returns the operands below {@code node} whose numeric types determine its type. */
+    static Stream<RexNode> findNumericTerms(RexNode node) {
+        List<RexNode> operands = ExpressionBinder.getOperands(node);
+        if (ExpressionBinder.hasName(node, "case")) {
+            return listResultIndexes(operands.size()).stream()
+                    .map(operands::get)
+                    .flatMap(ParameterTypes::findNumericTerms);
+        }
+        return ExpressionBinder.findOperation(node) instanceof Operation.Named named
+                        && COMPUTING_NAMES.contains(named.name())
+                ? operands.stream().flatMap(ParameterTypes::findNumericTerms)
+                : Stream.of(node);
+    }
+
     /** Returns the type for the operand at {@code index} of the call {@code name}, if the call implies one. */
     Optional<ParameterType> deriveType(String name, List<Expression> operands, int index) {
         if (name.equals("case")) {
@@ -56,15 +84,29 @@ record ParameterTypes(ColumnRegistry columns) {
         }
         return isComparison(name) || COMPUTING_NAMES.contains(name)
                 ? deriveOperandType(name, operands)
+                        .map(type -> new ParameterType(
+                                type.type(), type.conversion(), isDateOrInteger(name, operands, index)))
                 : Optional.empty();
     }
 
-    /** The operands are pairs of a condition and a result, and then the result of ELSE. */
-    private Optional<ParameterType> deriveCaseType(List<Expression> operands, int index) {
-        List<Integer> resultIndexes = IntStream.range(0, operands.size())
-                .filter(candidate -> candidate % 2 == 1 || candidate == operands.size() - 1)
+    /** Returns whether the call is {@code date - ?}, or adds a variable number of days to the parameter. */
+    private static boolean isDateOrInteger(String name, List<Expression> operands, int index) {
+        Expression last = operands.getLast();
+        return index == 0
+                ? (name.equals("+") || name.equals("-")) && last.type().isInteger() && !(last instanceof Literal)
+                : name.equals("-") && operands.getFirst().type().equals(Type.DATE);
+    }
+
+    /** The operands of CASE are pairs of a condition and a result, and then the result of ELSE. */
+    private static List<Integer> listResultIndexes(int operandCount) {
+        return IntStream.range(0, operandCount)
+                .filter(index -> index % 2 == 1 || index == operandCount - 1)
                 .boxed()
                 .toList();
+    }
+
+    private Optional<ParameterType> deriveCaseType(List<Expression> operands, int index) {
+        List<Integer> resultIndexes = listResultIndexes(operands.size());
         return resultIndexes.contains(index)
                 ? deriveOperandType(
                         "case", resultIndexes.stream().map(operands::get).toList())
@@ -92,8 +134,26 @@ record ParameterTypes(ColumnRegistry columns) {
         ParameterType ownType = new ParameterType(largest.type());
         return switch (estimateMagnitude(largest)) {
             case SMALL -> isComparison(name) ? new ParameterType(Type.DOUBLE, Conversion.COMPARED) : EXACT_NUMBER;
-            case UNKNOWN -> EQUALITY_NAMES.contains(name) ? ownType : EXACT_NUMBER;
+            case UNKNOWN -> {
+                if (EQUALITY_NAMES.contains(name)) {
+                    yield operands.stream().allMatch(this::hasSmallInputs) ? EXACT_NUMBER : ownType;
+                }
+                yield isComparison(name) ? new ParameterType(Type.DOUBLE, Conversion.RANGE_BOUND) : EXACT_NUMBER;
+            }
             case LARGE -> SCALING_NAMES.contains(name) && largest.type().isInteger() ? EXACT_NUMBER : ownType;
+        };
+    }
+
+    /** Returns whether {@code number} is small, or a sum or remainder of small numbers, and so is no large key. */
+    private boolean hasSmallInputs(Expression number) {
+        if (!(number instanceof Call call) || fitsDouble(number.type())) {
+            return number.type().isExactNumeric() && estimateMagnitude(number) == Magnitude.SMALL;
+        }
+        return switch (call.function()) {
+            case MODULO -> call.arguments().stream().anyMatch(this::hasSmallInputs);
+            case ADD, SUBTRACT, DIVIDE, NEGATE, COALESCE ->
+                call.arguments().stream().allMatch(this::hasSmallInputs);
+            default -> call.function() == ScalarFunction.EXTRACT;
         };
     }
 

@@ -8,6 +8,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.ParameterContexts;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,7 @@ final class TimeZones {
                 .orElseThrow(() -> createInvalidError(
                         "Unknown time zone '" + name + "'; expected a name such as 'UTC' or 'Europe/Paris'"));
         TimeKind kind = findKind(operands.getFirst());
+        ParameterContexts.recordInstant(values.getFirst());
         if (kind == TimeKind.UNKNOWN && !zoneId.equals("UTC")) {
             throw createInvalidError(
                     "The operand of AT TIME ZONE '" + name
@@ -48,6 +50,19 @@ final class TimeZones {
                 Type.TIMESTAMP,
                 Coercions.coerce(values.getFirst(), Type.TIMESTAMP),
                 toLiteral(zoneId));
+    }
+
+    /** Records which of {@code values}, the bound {@code operands} of the call {@code name}, stand beside an instant. */
+    static void recordInstantParameters(String name, List<RexNode> operands, List<Expression> values) {
+        // BETWEEN and IN compare only their first operand with the others.
+        boolean isPairwise = name.contains("between") || name.matches("(not )?in");
+        for (int index = 0; index < operands.size(); index++) {
+            if (findKind(operands.get(index)) == TimeKind.INSTANT) {
+                values.subList(0, isPairwise && index > 0 ? (index == 1 ? 1 : 0) : values.size())
+                        .forEach(ParameterContexts::recordInstant);
+                return;
+            }
+        }
     }
 
     private static TimeKind findKind(RexNode time) {

@@ -39,9 +39,9 @@ public final class Parameters {
         return values.isEmpty();
     }
 
-    /** Records the type of a context of {@code parameter}. The first one stays. */
+    /** Records the type of a context of {@code parameter}. The strictest one stays, or else the first. */
     void suggestType(Token parameter, ParameterType type) {
-        suggestedTypesByIndex.putIfAbsent(getIndex(parameter), type);
+        suggestedTypesByIndex.merge(getIndex(parameter), type, ParameterType::selectStricter);
     }
 
     public List<ParameterType> listSuggestedTypes() {
@@ -51,12 +51,14 @@ public final class Parameters {
     }
 
     Literal getValue(Token parameter) {
-        return values.get(getIndex(parameter));
+        int index = getIndex(parameter);
+        return ParameterContexts.trackReference(index, values.get(index));
     }
 
     /** Returns the value of a parameter of LIMIT, OFFSET or FETCH. */
     long getRowCount(Token parameter, long defaultValue) {
         suggestType(parameter, new ParameterType(Type.BIGINT));
+        ParameterContexts.recordCast(getValue(parameter), Type.BIGINT);
         String text = getValue(parameter).text();
         if (text == null) {
             return defaultValue;

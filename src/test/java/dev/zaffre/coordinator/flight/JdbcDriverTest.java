@@ -112,7 +112,7 @@ class JdbcDriverTest {
             strings = {
                 "SELECT sum(quantity * %s) FROM sales",
                 "SELECT sum(sale_id * (1 - %s)) FROM sales",
-                "SELECT sum(quantity / %s) FROM sales",
+                "SELECT sum(amount / %s) FROM sales",
                 "SELECT count(*) * %s FROM sales",
                 "SELECT sum(amount) * %s FROM sales",
                 "SELECT sum(CASE WHEN quantity > 2 THEN %s ELSE 0 END) FROM sales",
@@ -151,6 +151,35 @@ class JdbcDriverTest {
                 .containsExactly("true");
         assertThatThrownBy(() -> runPrepared("SELECT 1 + ?", value)).hasStackTraceContaining("?::bigint");
         assertThatThrownBy(() -> runPrepared("SELECT ?::int", 1L << 40)).hasStackTraceContaining("ARITHMETIC_ERROR");
+    }
+
+    @Test
+    void aValueThatTheDriverMakesAmbiguousNeedsACast() throws SQLException {
+        String source = " FROM (VALUES (7, DATE '2026-01-10'), (0, NULL)) t(quantity, sale_date) WHERE quantity > 0";
+        for (String expression : List.of("quantity / ?", "quantity * ? / 4")) {
+            assertThatThrownBy(() -> runPrepared("SELECT " + expression + source, 2.0))
+                    .hasStackTraceContaining("?::int or ?::double");
+        }
+        assertThat(runPrepared("SELECT quantity / ? = 2.8" + source, 2.5)).containsExactly("true");
+        assertThat(runPrepared("SELECT quantity / ?::int" + source, 2)).containsExactly("3");
+        assertThatThrownBy(() -> runPrepared("SELECT sale_date - ?" + source, 7))
+                .hasStackTraceContaining("?::date or ?::int");
+        Date date = Date.valueOf("2026-01-03");
+        assertThatThrownBy(() -> runPrepared("SELECT ? + quantity" + source, date))
+                .hasStackTraceContaining("?::date or ?::int");
+        assertThat(runPrepared("SELECT sale_date - ? = 7" + source, date)).containsExactly("true");
+        assertThat(runPrepared("SELECT ? - quantity = 3" + source, 10)).containsExactly("true");
+    }
+
+    @Test
+    void aNumberIsNotRoundedToFitItsContext() throws SQLException {
+        long value = (1L << 60) + 1;
+        assertThat(runPrepared("SELECT store_id FROM store WHERE $1 = 0 OR store_id + " + (value - 1) + " = $1", value))
+                .containsExactly("1");
+        assertThat(runPrepared("SELECT count(*) FROM sales WHERE sale_id % 10 = ?", 2.5))
+                .containsExactly("0");
+        assertThatThrownBy(() -> runPrepared("SELECT 0 + ?", Long.MAX_VALUE - 100))
+                .hasStackTraceContaining("?::bigint");
     }
 
     @Test

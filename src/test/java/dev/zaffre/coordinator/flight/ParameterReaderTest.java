@@ -15,6 +15,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.arrow.flight.impl.Flight.FlightData;
 import org.apache.arrow.memory.BufferAllocator;
@@ -106,6 +107,7 @@ class ParameterReaderTest {
                 .assertSurvives(
                         handle,
                         bytes -> assertThat(StatementHandles.decodeHandle(ByteString.copyFrom(bytes))
+                                        .statement()
                                         .text())
                                 .isNotNull());
     }
@@ -166,7 +168,7 @@ class ParameterReaderTest {
     }
 
     private static ByteString bindValues(Upload upload) {
-        return StatementHandles.encodeHandle(SqlStatement.create("SELECT ?", readValues(upload)));
+        return StatementHandles.encodeHandle(SqlStatement.create("SELECT ?", readValues(upload)), Set.of());
     }
 
     private static List<Object> readValues(Upload upload) {

@@ -1,0 +1,122 @@
+package dev.zaffre.sql.parser;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the types to which the binder converts untyped parameters while a statement is described. A reference to a
+ * parameter is recognized by the identity of its literal. Outside {@link #observePlanning}, nothing is recorded.
+ */
+public final class ParameterContexts {
+    private static final ScopedValue<ParameterContexts> CURRENT = ScopedValue.newInstance();
+
+    /** The type of a parameter's context. A TIMESTAMP that {@code isZoned} is PostgreSQL's {@code timestamptz}. */
+    public record ContextType(Type type, boolean isZoned) {
+        public static final ContextType TEXT = new ContextType(Type.VARCHAR, false);
+    }
+
+    private static final class Reference {
+        final int parameterIndex;
+
+        @Nullable
+        Type type;
+
+        boolean isResolved;
+        boolean isZoned;
+
+        Reference(int parameterIndex) {
+            this.parameterIndex = parameterIndex;
+        }
+    }
+
+    private final List<Reference> references = new ArrayList<>();
+    private final IdentityHashMap<Expression, Reference> referencesByValue = new IdentityHashMap<>();
+
+    public <T> T observePlanning(Supplier<T> planning) {
+        return ScopedValue.where(CURRENT, this).call(planning::get);
+    }
+
+    /**
+     * Returns a type for each of the parameters with {@code suggestedTypes}: that of its first converted reference, or of
+     * a later one that needs a fraction or a time of day, and otherwise text. A division of integers stays one.
+     */
+    public List<ContextType> listTypes(List<ParameterType> suggestedTypes) {
+        Map<Integer, ContextType> typesByIndex = new HashMap<>();
+        for (Reference reference : references) {
+            if (reference.type != null) {
+                boolean isDivided =
+                        suggestedTypes.get(reference.parameterIndex).conversion() == ParameterType.Conversion.DIVIDED;
+                typesByIndex.merge(
+                        reference.parameterIndex,
+                        new ContextType(reference.type, reference.isZoned && reference.type.equals(Type.TIMESTAMP)),
+                        (first, later) -> !isDivided && losesDigits(first.type(), later.type()) ? later : first);
+            }
+        }
+        return IntStream.range(0, suggestedTypes.size())
+                .mapToObj(index -> typesByIndex.getOrDefault(index, ContextType.TEXT))
+                .toList();
+    }
+
+    /** Returns whether {@code value} is a parameter that is being described, and whose type is still open. */
+    public static boolean isUnresolved(Expression value) {
+        return findUnresolved(value).isPresent();
+    }
+
+    /** Records an implicit conversion. One to VARCHAR leaves {@code value} untyped, so a later one overrides it. */
+    public static void recordCoercion(Expression value, Type type) {
+        recordType(value, type, !type.equals(Type.VARCHAR));
+    }
+
+    public static void recordCast(Expression value, Type type) {
+        recordType(value, type, /* isResolved= */ true);
+    }
+
+    /** Records that {@code value} is an instant if it is converted to TIMESTAMP afterwards. */
+    public static void recordInstant(Expression value) {
+        findUnresolved(value).ifPresent(reference -> reference.isZoned = true);
+    }
+
+    /** Returns a literal that equals {@code value}, and identifies one reference to its parameter. */
+    static Literal trackReference(int parameterIndex, Literal value) {
+        if (!CURRENT.isBound() || !value.type().equals(Type.VARCHAR)) {
+            return value;
+        }
+        ParameterContexts contexts = CURRENT.get();
+        Literal copy = new Literal(value.type(), value.text());
+        contexts.references.add(new Reference(parameterIndex));
+        contexts.referencesByValue.put(copy, contexts.references.getLast());
+        return copy;
+    }
+
+    private static boolean losesDigits(Type type, Type requiredType) {
+        return switch (requiredType.kind()) {
+            case BIGINT, DECIMAL, REAL, DOUBLE -> type.isInteger();
+            case TIMESTAMP -> type.equals(Type.DATE);
+            default -> false;
+        };
+    }
+
+    private static void recordType(Expression value, Type type, boolean isResolved) {
+        findUnresolved(value).ifPresent(reference -> {
+            reference.type = type;
+            reference.isResolved = isResolved;
+        });
+    }
+
+    private static Optional<Reference> findUnresolved(Expression value) {
+        return CURRENT.isBound()
+                ? Optional.ofNullable(CURRENT.get().referencesByValue.get(value))
+                        .filter(reference -> !reference.isResolved)
+                : Optional.empty();
+    }
+}
