@@ -9,6 +9,7 @@ import dev.zaffre.bench.change.TableClient;
 import dev.zaffre.bench.history.ChangeRequest;
 import dev.zaffre.bench.history.ChangeResult;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.TableAdministration;
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Append;
 import dev.zaffre.storage.TableAdministration.Deletion;
@@ -39,7 +40,11 @@ record RpcTableClient(URI coordinatorUrl, WriterOption writer) implements TableC
                             DELETE_ROWS, new Deletion(table, requireNonNull(request.predicate()))));
             };
         } catch (CompletionException e) {
-            throw ZaffreException.from(e);
+            ZaffreException failure = ZaffreException.from(e);
+            if (String.valueOf(failure.getMessage()).contains(TableAdministration.DELETED_APPEND_REASON)) {
+                return ChangeResult.REFUSED;
+            }
+            throw failure;
         }
     }
 

@@ -50,9 +50,9 @@ final class CatalogUpdate {
         return newBlobs.values();
     }
 
-    /** Returns whether another commit has changed something that this update replaces. */
+    /** Returns whether another commit has changed something that this update replaces, or the workers that it may use. */
     boolean conflictsWith(CatalogState latest) {
-        return (drainedWorkerIds != null && !latest.drainedWorkerIds().equals(base.drainedWorkerIds()))
+        return !latest.drainedWorkerIds().equals(base.drainedWorkerIds())
                 || blobIdsByTable.keySet().stream()
                         .anyMatch(name -> !findBlobIds(latest, name).equals(findBlobIds(base, name)));
     }

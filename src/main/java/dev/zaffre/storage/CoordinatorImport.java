@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Imports files from the coordinator's machine. The coordinator converts them, and the workers copy them from it. */
 final class CoordinatorImport implements FileImport {
@@ -40,8 +41,9 @@ final class CoordinatorImport implements FileImport {
     }
 
     @Override
-    public Set<Long> getSourceFileIds() {
-        return source.getFileIds();
+    public List<Set<Long>> listSourceFileIds() {
+        return Stream.concat(Stream.of(source.getFileIds()), source.getEarlierFileIds().values().stream())
+                .toList();
     }
 
     @Override

@@ -11,8 +11,11 @@ interface FileImport {
     /** Returns the columns of a supported type. */
     List<Column> getColumns();
 
-    /** Returns a hash of the name and the content of each Parquet file. */
-    Set<Long> getSourceFileIds();
+    /**
+     * Returns the hashes of the name and the content of each Parquet file. The first set has the names of this import, and each
+     * other one names that an earlier attempt may have given the same files.
+     */
+    List<Set<Long>> listSourceFileIds();
 
     /** Returns the manifest of the files once every replica is durable. The table has {@code tableSplitCount} splits so far. */
     Manifest storeFiles(long tableSplitCount) throws IOException;

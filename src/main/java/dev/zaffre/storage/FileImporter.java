@@ -6,6 +6,7 @@ import dev.zaffre.storage.manifest.AppendPlacement;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
@@ -57,11 +58,15 @@ final class FileImporter {
     }
 
     /** Starts the import of more files of {@code table}. */
-    FileImport openAppend(Manifest table, TableAdministration.Source source, CatalogState state) {
+    FileImport openAppend(ManifestIndex index, TableAdministration.Source source, CatalogState state) {
+        Manifest table = index.getManifest();
         List<Worker> workers = workerCalls.listEligibleWorkers(state.drainedWorkerIds());
         WorkerCalls.requireWorkers(table.replicaCount(), workers.size());
         ImportTarget target = new ImportTarget(
-                table.schema().name(), ImportOptions.forAppend(table), table.replicaCount(), state.drainedWorkerIds());
+                table.schema().name(),
+                ImportOptions.forAppend(index, Path.of(source.directory())),
+                table.replicaCount(),
+                state.drainedWorkerIds());
         if (source.onWorkers()) {
             return openShards(target, source, state, workers);
         }

@@ -91,7 +91,7 @@ final class FileRewriter {
         try (StagingDirectory staging = directory.createStagingDirectory()) {
             Map<String, Integer> indexesByRequestId = new LinkedHashMap<>();
             Path path = staging.createFilePath();
-            SourceFile output = new SourceFile(path, writeFile(request, path, indexesByRequestId), List.of())
+            SourceFile output = new SourceFile(path, writeFile(request, path, indexesByRequestId))
                     .withSalt(ImportOptions.createSalt());
             FileIndex index = output.index();
             if (index.getSplitCount() == 0) {

@@ -1,7 +1,5 @@
 package dev.zaffre.storage;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
@@ -13,13 +11,11 @@ import dev.zaffre.storage.TableAdministration.Append;
 import dev.zaffre.storage.TableAdministration.Deletion;
 import dev.zaffre.storage.TableAdministration.RowCounts;
 import dev.zaffre.storage.TableAdministration.Source;
-import dev.zaffre.storage.manifest.ContentHash;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.manifest.SchemaMerger;
 import java.io.IOException;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** Appends and deletes rows. Concurrent changes have the effect of running one after another. Its methods block. Thread-safe. */
@@ -51,43 +47,30 @@ final class RowWriter {
         TableVersion table = tables.getReadableTable(request.tableName());
         checkOptions(request, table.getManifest());
         Supplier<FileImport> files =
-                Suppliers.memoize(() -> importer.openAppend(table.getManifest(), request.source(), tables.getState()));
+                Suppliers.memoize(() -> importer.openAppend(table.getIndex(), request.source(), tables.getState()));
         RowRemoval removal = new RowRemoval(rewriteCalls, request.predicate());
         removal.planPredicate(tables, table);
-        String requestId = computeRequestId(request, files);
-        if (table.getIndex().hasRequest(requestId)) {
+        AppendIdentity identity = new AppendIdentity(request, files);
+        if (identity.isRepeat(table.getIndex())) {
             change.confirmLatestTables();
             return REPEAT;
         }
         Manifest stored = files.get().storeFiles(table.getAllSplits().size());
         requireCommonColumn(table.getManifest().schema(), stored);
-        Manifest appended = stored.withEntries(stored.entries().stream()
-                .filter(entry -> entry.countRows() > 0)
-                .map(entry -> entry.withRequestIds(List.of(requestId)))
-                .toList());
         TableSet latest = change.readLatestTables();
         removal.rewriteInAdvance(latest, latest.getReadableTable(request.tableName()));
         ManifestRevision committed =
                 committer.commitRevision(change, stored.schema().name(), (base, baseTable) -> {
-                    if (baseTable.getIndex().hasRequest(requestId)) {
+                    if (identity.isRepeat(baseTable.getIndex())) {
                         return new ManifestRevision(baseTable.getIndex());
                     }
                     ManifestRevision revision = removal.removeRows(base, baseTable);
-                    revision.appendFiles(appended);
+                    identity.appendFiles(revision, stored);
                     return revision;
                 });
         return committed.isEmpty()
                 ? REPEAT
                 : new RowCounts(stored.schema().rowCount(), committed.getRemovedRowCount(), false);
-    }
-
-    /** An explicit id does not read the files, so that a repeat succeeds after they were removed. */
-    private static String computeRequestId(Append request, Supplier<FileImport> files) {
-        return ContentHash.compute(
-                request.requestId() != null
-                        ? "id " + request.requestId()
-                        : "files " + new TreeSet<>(files.get().getSourceFileIds())
-                                + requireNonNullElse(request.predicate(), ""));
     }
 
     private static void checkOptions(Append request, Manifest table) {

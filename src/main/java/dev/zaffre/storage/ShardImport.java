@@ -35,8 +35,12 @@ final class ShardImport implements FileImport {
     /** The files below {@code directory}, which is absolute or relative to the node's directory, as a part of a table. */
     record DirectoryImport(String tableName, String directory, ImportOptions options) {}
 
-    /** The files that one worker has stored, without a sample, and the ids of the Parquet files that they were made of. */
-    record Shard(Manifest manifest, Set<Long> sourceFileIds) {}
+    /**
+     * The files that one worker has stored, without a sample, and the ids of the Parquet files that they were made of.
+     *
+     * @param earlierFileIds see {@link SourceTable#getEarlierFileIds}
+     */
+    record Shard(Manifest manifest, Set<Long> sourceFileIds, Map<String, Set<Long>> earlierFileIds) {}
 
     private final Holdings holdings;
     private final WorkerCalls workerCalls;
@@ -62,7 +66,12 @@ final class ShardImport implements FileImport {
                     merger.mergeShards(Holdings.createRing(workers), target.replicaCount()),
                     shards.stream()
                             .flatMap(shard -> shard.sourceFileIds().stream())
-                            .collect(Collectors.toSet()));
+                            .collect(Collectors.toSet()),
+                    shards.stream()
+                            .flatMap(shard -> shard.earlierFileIds().entrySet().stream())
+                            .collect(Collectors.groupingBy(
+                                    Map.Entry::getKey,
+                                    Collectors.flatMapping(ids -> ids.getValue().stream(), Collectors.toSet()))));
         });
     }
 
@@ -73,7 +82,8 @@ final class ShardImport implements FileImport {
         try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
             SourceTable converted = source.convert(staging);
             // The coordinator requests the sample when it knows the size of the table.
-            Shard shard = new Shard(converted.createManifest(Integer.MAX_VALUE), source.getFileIds());
+            Shard shard = new Shard(
+                    converted.createManifest(Integer.MAX_VALUE), source.getFileIds(), source.getEarlierFileIds());
             for (SourceFile file : converted.getFiles()) {
                 files.writeCopy(file.index(), file::writeContent);
                 Files.delete(file.path());
@@ -88,8 +98,14 @@ final class ShardImport implements FileImport {
     }
 
     @Override
-    public Set<Long> getSourceFileIds() {
-        return merged.sourceFileIds();
+    public List<Set<Long>> listSourceFileIds() {
+        return Stream.concat(Stream.of(merged.sourceFileIds()), merged.earlierFileIds().values().stream())
+                .toList();
+    }
+
+    /** Returns the converted files. In an append, the request id of each identifies its Parquet file. */
+    List<Manifest.Entry> listEntries() {
+        return merged.manifest().entries();
     }
 
     @Override
@@ -126,11 +142,7 @@ final class ShardImport implements FileImport {
                 .toList();
         return textColumns.isEmpty()
                 ? shards
-                : importShards(
-                        workers,
-                        directory,
-                        new ImportOptions(
-                                options.clusteringKey(), knownColumns, options.salt(), options.isBackground()));
+                : importShards(workers, directory, options.withKnownColumns(knownColumns));
     }
 
     private static Map<String, Type> inferPartitionTypes(List<Shard> shards, ImportOptions options) {

@@ -8,6 +8,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.manifest.CopySets;
+import dev.zaffre.storage.manifest.DurationUnits;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestPart;
 import dev.zaffre.storage.manifest.MergedSchema;
@@ -64,7 +65,8 @@ final class ShardMerger {
                 .toList();
         List<ManifestPart> parts = ManifestPart.partitionEntries(entries, merged.getColumns());
         TableSchema schema = merged.createSchema(Manifest.computeVersion(entries), parts, Manifest.countRows(entries));
-        return new Manifest(schema, replicaCount, List.of(), false, parts);
+        return new Manifest(schema, replicaCount, List.of(), false, parts)
+                .withDurationUnits(DurationUnits.mergeUnits(Lists.transform(shards, Manifest::durationUnits)));
     }
 
     /**

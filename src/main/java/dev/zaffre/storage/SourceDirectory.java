@@ -3,13 +3,9 @@ package dev.zaffre.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.IoErrors;
-import dev.zaffre.storage.manifest.Partitions;
-import dev.zaffre.storage.manifest.SchemaMerger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -17,6 +13,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,21 +21,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the data files of a table in a directory that another program wrote. */
 final class SourceDirectory {
+    private static final String MISSING_SUFFIX = " is not a directory or a file";
+    private static final String EMPTY_SUFFIX = " has no Parquet files";
+
     private SourceDirectory() {}
 
     /** Returns the data files below {@code source} in table order, or that path if it is a file. */
     static List<Path> listFiles(Path source) {
         if (!Files.isDirectory(source) && !Files.isRegularFile(source)) {
-            throw new ZaffreException(ErrorCode.INVALID_REQUEST, source + " is not a directory or a file");
+            throw new ZaffreException(ErrorCode.INVALID_REQUEST, source + MISSING_SUFFIX);
         }
         try (Stream<Path> walk = Files.walk(source, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path parent = source.toRealPath().getParent(); parent != null; parent = parent.getParent()) {
-                refuseTableFormat(parent);
-            }
+            Set<Path> checkedAncestors = new HashSet<>();
+            refuseEnclosingTableFormat(source, checkedAncestors);
             List<Path> files = new ArrayList<>();
             for (Path path : walk.sorted().toList()) {
                 if (Iterables.any(source.relativize(path), SourceDirectory::isHidden)) {
                     continue;
+                }
+                if (Files.isSymbolicLink(path)) {
+                    refuseEnclosingTableFormat(path, checkedAncestors);
                 }
                 if (Files.isDirectory(path)) {
                     refuseTableFormat(path);
@@ -60,22 +62,21 @@ final class SourceDirectory {
         return fileName.startsWith(".") || (fileName.startsWith("_") && !fileName.contains("="));
     }
 
-    /**
-     * Returns the {@code column=value/} directories in the path of {@code directory}, for those of {@code columns} that have one.
-     * One partition of a table can then be appended by its own directory.
-     */
-    static String getPartitionPrefix(Path directory, List<Column> columns) {
-        StringBuilder prefix = new StringBuilder();
-        for (Path component :
-                Lists.newArrayList(directory.toAbsolutePath().normalize()).reversed()) {
-            Set<String> names = Partitions.parseValues("/" + component + "/").keySet();
-            if (columns.stream()
-                    .anyMatch(column ->
-                            SchemaMerger.findName(names, column.name()).isPresent())) {
-                prefix.insert(0, component + "/");
-            }
+    static ZaffreException createEmptySourceError(Path directory) {
+        return new ZaffreException(ErrorCode.DATA_CORRUPT, "Directory " + directory + EMPTY_SUFFIX);
+    }
+
+    /** Returns whether {@code error}, which may come from another node, says that a source is missing or has no files. */
+    static boolean isAbsentSourceError(ZaffreException error) {
+        return Stream.of(MISSING_SUFFIX, EMPTY_SUFFIX).anyMatch(String.valueOf(error.getMessage())::endsWith);
+    }
+
+    private static void refuseEnclosingTableFormat(Path path, Set<Path> checkedAncestors) throws IOException {
+        for (Path parent = path.toRealPath().getParent();
+                parent != null && checkedAncestors.add(parent);
+                parent = parent.getParent()) {
+            refuseTableFormat(parent);
         }
-        return prefix.toString();
     }
 
     private static void refuseTableFormat(Path directory) throws IOException {

@@ -11,6 +11,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.conversion.ColumnStatistics;
 import dev.zaffre.storage.conversion.ParquetConverter;
 import dev.zaffre.storage.manifest.DataFile;
+import dev.zaffre.storage.manifest.DurationUnits.ColumnUnit;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
@@ -36,16 +37,36 @@ import org.jspecify.annotations.Nullable;
  * One file of a {@link SourceTable}: a Parquet file, or the segment file that it has been converted to.
  *
  * @param columnNames every column of the Parquet file, in its order; {@code index} lacks those of an unsupported type
+ * @param sourceFileId the id of the Parquet file
  */
-record SourceFile(Path path, FileIndex index, List<String> columnNames) {
+record SourceFile(
+        Path path, FileIndex index, List<String> columnNames, long sourceFileId, List<ColumnUnit> durationUnits) {
+    /** Describes a segment file that was not converted from a Parquet file. */
+    SourceFile(Path path, FileIndex index) {
+        this(path, index, List.of(), 0, List.of());
+    }
+
     /** Reads the whole Parquet file, to verify its page CRCs and to compute its checksums. */
     static SourceFile open(Path path, String name) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment content = ParquetFile.mapFile(path, arena);
             ParquetFile parquet = ParquetFile.parse(content);
             FileIndex index = new FileIndex(DataFile.compute(name, content), parquet.layout(), null, null);
-            return new SourceFile(path, index, parquet.columnNames());
+            List<ColumnUnit> units = parquet.durationUnits().entrySet().stream()
+                    .map(column -> new ColumnUnit(column.getKey(), column.getValue(), name))
+                    .toList();
+            return new SourceFile(
+                    path, index, parquet.columnNames(), index.file().id(), units);
         } catch (IOException | RuntimeException e) {
+            throw DataFile.createReadError(name, e);
+        }
+    }
+
+    /** Returns the id that {@link #open} would give the file. */
+    static long computeFileId(Path path, String name) {
+        try (Arena arena = Arena.ofConfined()) {
+            return DataFile.compute(name, ParquetFile.mapFile(path, arena)).id();
+        } catch (IOException e) {
             throw DataFile.createReadError(name, e);
         }
     }
@@ -56,7 +77,12 @@ record SourceFile(Path path, FileIndex index, List<String> columnNames) {
 
     /** Writes the rows of this Parquet file to a new segment file at {@code target}. */
     SourceFile convert(List<String> clusteringKey, Path target) throws IOException {
-        return new SourceFile(target, ParquetConverter.convertFile(path, index, clusteringKey, target), columnNames);
+        return new SourceFile(
+                target,
+                ParquetConverter.convertFile(path, index, clusteringKey, target),
+                columnNames,
+                sourceFileId,
+                durationUnits);
     }
 
     /** Returns the same file under another id, unless {@code salt} is 0. */
@@ -66,7 +92,11 @@ record SourceFile(Path path, FileIndex index, List<String> columnNames) {
         return salt == 0
                 ? this
                 : new SourceFile(
-                        path, new FileIndex(salted, index.layout(), index.segment(), index.statistics()), columnNames);
+                        path,
+                        new FileIndex(salted, index.layout(), index.segment(), index.statistics()),
+                        columnNames,
+                        sourceFileId,
+                        durationUnits);
     }
 
     /** Returns views of this Parquet file that each have consecutive splits with about {@code rowCount} rows, or more. */
@@ -86,7 +116,9 @@ record SourceFile(Path path, FileIndex index, List<String> columnNames) {
                 .map(splits -> new SourceFile(
                         path,
                         new FileIndex(file(), new ParquetLayout(layout.columns(), splits), null, null),
-                        columnNames))
+                        columnNames,
+                        sourceFileId,
+                        durationUnits))
                 .toList();
     }
 

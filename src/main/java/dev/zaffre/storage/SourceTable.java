@@ -4,16 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.manifest.DurationUnits;
+import dev.zaffre.storage.manifest.DurationUnits.ColumnUnit;
 import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.MergedSchema;
@@ -34,7 +36,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of Parquet files that form one table, read outside any query. Thread-safe. */
@@ -47,15 +48,20 @@ public final class SourceTable {
     private final String name;
     private final ImportOptions options;
     private final List<SourceFile> files;
+    private final Map<String, Set<Long>> earlierFileIds;
+    private final List<ColumnUnit> durationUnits;
     /** In table order; an unsupported column has no type. */
     private final Map<String, @Nullable Type> typesByName;
 
     private final List<SourceSplit> splits = new ArrayList<>();
 
-    private SourceTable(String name, ImportOptions options, List<SourceFile> files) {
+    private SourceTable(
+            String name, ImportOptions options, List<SourceFile> files, Map<String, Set<Long>> earlierFileIds) {
         this.name = name;
         this.options = options;
         this.files = files;
+        this.earlierFileIds = earlierFileIds;
+        durationUnits = DurationUnits.mergeUnits(Lists.transform(files, SourceFile::durationUnits));
         Map<String, Type> partitionTypes =
                 Partitions.inferTypes(Lists.transform(files, file -> file.file().name()), options.knownColumns());
         typesByName = SchemaMerger.mergeSchemas(Lists.transform(files, file -> file.describeSchema(partitionTypes)));
@@ -80,22 +86,33 @@ public final class SourceTable {
         List<Path> paths = SourceDirectory.listFiles(source);
         Path directory = Files.isDirectory(source) ? source : source.resolveSibling("");
         if (paths.isEmpty()) {
-            throw new ZaffreException(ErrorCode.DATA_CORRUPT, "Directory " + directory + " has no Parquet files");
+            throw SourceDirectory.createEmptySourceError(directory);
         }
-        String prefix = name + "/" + SourceDirectory.getPartitionPrefix(directory, options.knownColumns());
-        List<SourceFile> files = paths.parallelStream()
-                .map(path -> SourceFile.open(path, prefix + directory.relativize(path)))
+        Map<Path, String> relativeNames = PartitionPaths.nameFiles(directory, paths);
+        Function<List<String>, Map<Path, String>> nameFiles = outerPartitions -> Maps.transformValues(
+                relativeNames,
+                relativeName -> name + "/" + PartitionPaths.joinDirectories(outerPartitions) + relativeName);
+        Map<Path, String> names = nameFiles.apply(options.outerPartitions());
+        List<SourceFile> files = List.copyOf(names.entrySet()).parallelStream()
+                .map(file -> SourceFile.open(file.getKey(), file.getValue()))
                 .toList();
-        SourceTable table = new SourceTable(name, options, files);
-        // A repeat must have the same file names after this append has added its columns.
-        List<Column> columns = Stream.concat(options.knownColumns().stream(), table.getColumns().stream())
-                .toList();
-        return options.salt() == 0 || prefix.equals(name + "/" + SourceDirectory.getPartitionPrefix(directory, columns))
-                ? table
-                : open(
-                        name,
-                        source,
-                        new ImportOptions(options.clusteringKey(), columns, options.salt(), options.isBackground()));
+        Map<String, Map<Path, String>> earlierNames = new HashMap<>();
+        options.earlierOuterPartitions().forEach(outer -> earlierNames.put(outer.toString(), nameFiles.apply(outer)));
+        options.legacyPrefixes()
+                .forEach(prefix -> earlierNames.put(
+                        prefix, Maps.toMap(paths, path -> name + "/" + prefix + directory.relativize(path))));
+        return new SourceTable(
+                name,
+                options,
+                files,
+                Map.copyOf(Maps.transformValues(
+                        earlierNames, earlier -> earlier.equals(names) ? getFileIds(files) : computeFileIds(earlier))));
+    }
+
+    private static Set<Long> computeFileIds(Map<Path, String> namesByPath) {
+        return List.copyOf(namesByPath.entrySet()).parallelStream()
+                .map(file -> SourceFile.computeFileId(file.getKey(), file.getValue()))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the same rows, with each Parquet file of at least twice {@code rowCount} rows as several files. */
@@ -103,7 +120,8 @@ public final class SourceTable {
         return new SourceTable(
                 name,
                 options,
-                files.stream().flatMap(file -> file.slice(rowCount).stream()).toList());
+                files.stream().flatMap(file -> file.slice(rowCount).stream()).toList(),
+                earlierFileIds);
     }
 
     /** Returns this table as segment files in {@code staging}, which are what a cluster stores. */
@@ -122,7 +140,7 @@ public final class SourceTable {
                     int duplicateCount = countsByFileId.merge(file.file().id(), 1, Integer::sum) - 1;
                     segmentFiles.add(file.withSalt(options.salt() + duplicateCount));
                 }
-                return new SourceTable(name, options, segmentFiles);
+                return new SourceTable(name, options, segmentFiles, earlierFileIds);
             } catch (ExecutionException e) {
                 conversions.forEach(conversion -> conversion.cancel(false));
                 Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), IOException.class);
@@ -158,21 +176,32 @@ public final class SourceTable {
     /** Returns the manifest of {@link #getFiles}, without workers, for a table that has {@code tableSplitCount} other splits. */
     Manifest createManifest(long tableSplitCount) {
         List<Manifest.Entry> entries = createEntries(FileSample.computeRate(tableSplitCount + splits.size()));
-        return Manifest.of(computeSchema(entries), 1, entries);
+        return Manifest.of(computeSchema(entries), 1, entries).withDurationUnits(durationUnits);
     }
 
     List<SourceFile> getFiles() {
         return files;
     }
 
+    /** Returns the file ids under each naming that an earlier attempt of this append may have used. All workers have the same keys. */
+    Map<String, Set<Long>> getEarlierFileIds() {
+        return earlierFileIds;
+    }
+
     Set<Long> getFileIds() {
+        return getFileIds(files);
+    }
+
+    private static Set<Long> getFileIds(List<SourceFile> files) {
         return files.stream().map(file -> file.file().id()).collect(Collectors.toSet());
     }
 
     private List<Manifest.Entry> createEntries(double samplingRate) {
         List<Column> columns = getColumns();
         return files.stream()
-                .map(file -> file.createEntry(columns, samplingRate))
+                .map(file -> file.createEntry(columns, samplingRate)
+                        .withRequestIds(
+                                options.isAppend() ? List.of(Long.toHexString(file.sourceFileId())) : List.of()))
                 .toList();
     }
 

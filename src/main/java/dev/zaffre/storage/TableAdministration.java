@@ -22,6 +22,9 @@ public final class TableAdministration {
     public static final RequestType<Deletion, RowCounts> DELETE_ROWS =
             new RequestType<>("storage.delete_rows", Deletion.class, RowCounts.class);
 
+    /** Part of the message that refuses an append whose request id had rows, of which the table has none left. */
+    public static final String DELETED_APPEND_REASON = "its rows were deleted since";
+
     private TableAdministration() {}
 
     /** The kinds of change. */

@@ -43,7 +43,10 @@ final class TableWriter {
             name = resolveName(request, base.getState());
             if (manifest != null) {
                 manifest = manifest.withEntries(workerCalls.evacuateFiles(
-                        manifest.entries(), base.getState().drainedWorkerIds()));
+                                manifest.entries(), base.getState().drainedWorkerIds()))
+                        .withNamedRequests(base.findTable(name)
+                                .map(table -> table.getManifest().namedRequests())
+                                .orElse(List.of()));
             }
         } while (!change.commitTable(base, name, manifest));
     }

@@ -122,6 +122,9 @@ final class WorkerCalls {
      * and repairs cover only committed files, so a change calls this before each attempt to commit.
      */
     List<Manifest.Entry> evacuateFiles(List<Manifest.Entry> entries, Set<String> drainedWorkerIds) {
+        if (entries.isEmpty()) {
+            return entries;
+        }
         return repeatAfterWorkerLoss(drainedWorkerIds, workers -> {
             Set<String> eligibleIds = Set.copyOf(getIds(workers));
             List<Manifest.Entry> incomplete = entries.stream()

@@ -73,6 +73,70 @@ class RowChangeTest {
     }
 
     @Test
+    void aRequestIdIsRefusedWithOtherContent() {
+        Source source = writeSource(selectIds(300, 310));
+        append(source, null, "load");
+
+        assertThatThrownBy(() -> append(writeSource(selectIds(310, 320)), null, "load"))
+                .hasMessageContaining("other files");
+        assertThatThrownBy(() -> append(source, "id < 5", "load")).hasMessageContaining("another predicate");
+        assertThat(append(writeSource(selectIds(300, 310)), null, "load")).isEqualTo(REPEAT);
+        assertThat(readIds()).hasSize(310);
+    }
+
+    @Test
+    void aRequestIdIsRememberedAfterItsRowsAreRemoved() {
+        Source source = writeSource(selectIds(300, 310));
+        Source empty = writeSource(selectIds(0, 0));
+        append(source, null, "load");
+        append(empty, "true", "clear");
+
+        assertThatThrownBy(() -> append(source, null, "load")).hasMessageContaining("its rows were deleted");
+        cluster.changeTable(WRITER, new TableChange(Action.REPLACE, "t", writeSource(selectIds(0, 1))));
+        assertThatThrownBy(() -> append(source, null, "load")).hasMessageContaining("its rows were deleted");
+        assertThat(append(empty, "true", "clear")).isEqualTo(REPEAT);
+        assertThat(readIds()).containsExactly(0L);
+    }
+
+    @Test
+    void aPartitionDirectoryGivesItsValuesAndItsIdentityWhateverTheSchema() {
+        Source first = writeSource("day=2/hour=3", "SELECT 300 AS id");
+        append(first, null, null);
+        append(writeSource("SELECT 301 AS id, 3 AS day, 4 AS hour, 7 AS version"), null, null);
+        append(writeSource("version=2/exports", "SELECT 302 AS id"), null, null);
+
+        assertThat(append(first, null, null)).isEqualTo(REPEAT);
+        assertThat(append(writeSource("day=5/hour=3", "SELECT 300 AS id"), null, null)
+                        .appendedRowCount())
+                .isEqualTo(1);
+        assertThat(delete("\"day\" = 2 AND \"hour\" = 3")).isEqualTo(1);
+        assertThat(delete("id = 302 AND version IS NULL")).isEqualTo(1);
+    }
+
+    @Test
+    void anAppendOnTheWorkersIsNotStoredAgainAfterADrain() {
+        for (int index = 0; index < 3; index++) {
+            writeSource("worker-" + index + "/load", selectIds(300 + index, 301 + index));
+            writeSource("worker-" + index + "/correction", selectIds(400 + index, 401 + index));
+        }
+        Source load = new Source("load", true, 0);
+        Source correction = new Source("correction", true, 0);
+        append(load, null, null);
+        append(load, null, "again");
+        append(correction, "id >= 400", null);
+
+        cluster.stopNode("worker-2");
+        cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerAdministration.WorkerChange("worker-2"));
+
+        assertThat(append(load, null, null)).isEqualTo(REPEAT);
+        assertThat(append(load, null, "again")).isEqualTo(REPEAT);
+        assertThatThrownBy(() -> append(correction, "id >= 400", null)).hasMessageContaining("already appended");
+        writeSource("worker-0/load/more", selectIds(500, 501));
+        assertThatThrownBy(() -> append(load, null, null)).hasMessageContaining("already appended");
+        assertThat(readIds()).hasSize(309);
+    }
+
+    @Test
     void aDeletionRewritesOnlyThePartlyMatchingFilesAndEarlierQueriesKeepTheirRows() {
         List<Long> fileIds = listFileIds();
         try (TableSnapshot earlier = cluster.getWriter().pinTables()) {
@@ -256,7 +320,11 @@ class RowChangeTest {
     }
 
     private Source writeSource(String query) {
-        Path directory = root.resolve(UUID.randomUUID().toString());
+        return writeSource(UUID.randomUUID().toString(), query);
+    }
+
+    private Source writeSource(String relativePath, String query) {
+        Path directory = root.resolve(relativePath);
         DuckDb.writeParquet(directory.resolve("new.parquet"), query);
         return new Source(directory.toString(), false, 0);
     }

@@ -229,6 +229,9 @@ class SourceTableTest {
             0.1::REAL AS x            | 0.1::DOUBLE AS x         | DOUBLE         | [[0.10000000149011612], [0.1]]
             16777217::BIGINT AS x     | 0.5::REAL AS x           | DOUBLE         | [[1.6777217E7], [0.5]]
             NULL::DOUBLE AS x         | 1::BIGINT AS x           | BIGINT         | [[null], [1]]
+            NULL::DOUBLE AS x         | 0.5::REAL AS x           | REAL           | [[null], [0.5]]
+            7::BIGINT AS x            | NULL::DECIMAL(9,2) AS x  | BIGINT         | [[7], [null]]
+            'a' AS x                  | NULL::TIME AS x          | VARCHAR        | [[a], [null]]
             NULL AS x                 | DATE '2026-01-01' AS x   | DATE           | [[null], [2026-01-01]]
             'a' AS x                  | 1 AS x WHERE false       | VARCHAR        | [[a]]
             """)

@@ -140,7 +140,8 @@ final class StorageCluster implements AutoCloseable {
                                                     root.resolve(id).resolve(request.directory()))
                                             .convert(new StorageDirectory(root.resolve(id)).createStagingDirectory())
                                             .createManifest(0),
-                                    Set.of()));
+                                    Set.of(),
+                                    Map.of()));
         }
         transport.start();
         transport

@@ -5,6 +5,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -14,8 +15,12 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.storage.parquet.ParquetColumn;
+import dev.zaffre.storage.parquet.ParquetLayout;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,6 +106,43 @@ class UpgradeTest {
     }
 
     @Test
+    void aPartitionColumnOfFormat3IsNotHiddenByAnotherLetterCase() {
+        ParquetColumn stored = new ParquetColumn("year", Type.BIGINT, ParquetColumn.Format.INT64, 8, false);
+        FileIndex index = new FileIndex(
+                new DataFile(1, "t/Year=2020/a.parquet", 0, new int[0]),
+                new ParquetLayout(List.of(stored), List.of()),
+                null,
+                List.of(List.of(ChunkStatistics.UNKNOWN)));
+
+        assertThat(index.findStoredColumn(0, new Column("year", Type.BIGINT))).isZero();
+        assertThat(index.findStoredColumn(0, new Column("Year", Type.BIGINT))).isNegative();
+        assertThat(index.getConstant(new Column("Year", Type.BIGINT))).isEqualTo(2020L);
+    }
+
+    /** The previous release appended each source, of which only the last has the column day. */
+    @ParameterizedTest
+    @CsvSource({"day=1, false, ", "day=2, true, ", "day=3, false, named", "day=4, false, "})
+    void anAppendOfThePreviousReleaseIsRecognized(
+            String directory, boolean isOnWorkers, String requestId, @TempDir Path root) throws IOException {
+        Path fixture = Path.of("src/test/resources/appends-format-4").toAbsolutePath();
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            for (String id : List.of(WRITER, "worker-0")) {
+                cluster.copyDisk(fixture.resolve(id).toString(), id);
+            }
+            cluster.startNodes(1);
+            Source source = new Source(fixture.resolve(directory).toString(), isOnWorkers, 0);
+
+            assertThat(cluster.call(
+                                    WRITER,
+                                    TableAdministration.APPEND_ROWS,
+                                    new TableAdministration.Append("t", source, null, requestId))
+                            .isRepeat())
+                    .isTrue();
+            assertThat(cluster.readTable("t")).hasSize(5);
+        }
+    }
+
+    @Test
     void theMigrationWaitsForTheWorkersOfTheCatalog(@TempDir Path root) throws IOException {
         try (StorageCluster cluster = new StorageCluster(root)) {
             cluster.copyDisk(FIXTURE, WRITER);
@@ -122,7 +164,16 @@ class UpgradeTest {
             assertThat(cluster.readTable(snapshot, "items"))
                     .extracting(List::getFirst)
                     .containsExactly(0L, 1L, 2L);
-            assertThat(splits.listCandidates(scan)).isEmpty();
+            FileIndex file = cluster.getWorker("worker-0")
+                    .storage()
+                    .resolveSplits(snapshot.listAllSplits(scan))
+                    .getFirst()
+                    .file()
+                    .getIndex();
+            // The bounds in a Parquet footer may be incorrect, so they serve only for estimates.
+            int expectedSplitCount = file.segment() == null ? file.getSplitCount() : 0;
+            assertThat(splits.listCandidates(scan)).hasSize(expectedSplitCount);
+            assertThat(snapshot.listSplits(scan)).hasSize(expectedSplitCount);
             assertThat(snapshot.countCandidateRows(scan)).isZero();
         }
     }

@@ -33,8 +33,8 @@ record ChangeCheck(History history) {
 
     /** Exactly one attempt takes effect, which may be one that failed. The others must say that they changed nothing. */
     private static Optional<Violation> findWrongResult(ChangeTrace change) {
-        ChangeResult noEffect =
-                change.request().operation() == Operation.APPEND ? ChangeResult.REPEAT : ChangeResult.NO_ROWS;
+        ChangeResult repeat = change.expectedResult().isRefused() ? ChangeResult.REFUSED : ChangeResult.REPEAT;
+        ChangeResult noEffect = change.request().operation() == Operation.APPEND ? repeat : ChangeResult.NO_ROWS;
         List<ChangeResult> results = change.attempts().stream()
                 .map(Attempt::result)
                 .filter(Objects::nonNull)

@@ -66,7 +66,9 @@ final class PartitionChanges implements ChangeSource {
         PlannedChange deleted = deletedAppend;
         if (deleted != null) {
             deletedAppend = null;
-            return planAppend(deleted.request(), deleted.rows(), 0);
+            return deleted.request().requestId() == null
+                    ? planAppend(deleted.request(), deleted.rows(), 0)
+                    : planChange(deleted.request(), deleted.rows(), ChangeResult.REFUSED);
         }
         if (intactAppends.isEmpty()) {
             return drawAppend(null, 0, random);

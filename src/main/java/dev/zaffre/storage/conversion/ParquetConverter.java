@@ -34,7 +34,10 @@ public final class ParquetConverter {
         try (SegmentWriter writer = new SegmentWriter(target, index.listColumns(), clusteringKey)) {
             for (int splitIndex = 0; splitIndex < index.getSplitCount(); splitIndex++) {
                 try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-                    writer.writeRows(readSplit(source, index, splitIndex, index.listColumns(), memory));
+                    Batch rows = readSplit(source, index, splitIndex, index.listColumns(), memory);
+                    ValueValidator.requireValidValues(
+                            rows, index.listColumns(), index.file().name());
+                    writer.writeRows(rows);
                 }
             }
             return writer.finishFile(index.file().name());

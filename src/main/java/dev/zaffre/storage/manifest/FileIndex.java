@@ -108,19 +108,19 @@ public record FileIndex(
                         : Literal.of(column.type(), value));
     }
 
-    /** Some Parquet writers count fewer NULLs than there are, so only their bounds are used. */
+    /** The statistics of a Parquet file are its writer's, and may be incorrect. */
     private ChunkStatistics getStoredStatistics(int splitIndex, int columnIndex) {
-        ChunkStatistics stored = statistics == null
+        return segment == null || statistics == null
                 ? ChunkStatistics.UNKNOWN
                 : statistics.get(splitIndex).get(columnIndex);
-        return segment != null ? stored : new ChunkStatistics(stored.minimum(), stored.maximum(), true, true);
     }
 
-    /** Prefers the exact spelling to another letter case. */
+    /** Prefers the exact spelling to another letter case. In stored format 3, only the exact one hides a partition column. */
     private int findColumn(String name) {
         List<Column> columns = listColumns();
         int index = Iterables.indexOf(columns, column -> column.name().equals(name));
-        return index >= 0
+        boolean isFormat3 = layout != null && statistics != null;
+        return index >= 0 || (isFormat3 && Partitions.parseValues(file.name()).containsKey(name))
                 ? index
                 : Iterables.indexOf(columns, column -> column.name().equalsIgnoreCase(name));
     }

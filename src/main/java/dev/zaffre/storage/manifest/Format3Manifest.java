@@ -42,7 +42,7 @@ record Format3Manifest(TableSchema schema, int replicaCount, List<Entry> entries
         return Manifest.of(schema, replicaCount, converted);
     }
 
-    /** Discards the counts of NULLs, which some Parquet writers get wrong. */
+    /** Discards the counts of NULLs, which some Parquet writers get wrong. The bounds serve only for estimates. */
     private Map<String, ChunkStatistics> retainBounds(Map<String, ChunkStatistics> statistics) {
         Map<String, ChunkStatistics> bounds = new LinkedHashMap<>();
         for (Column column : Manifest.listStoredColumns(schema.columns())) {

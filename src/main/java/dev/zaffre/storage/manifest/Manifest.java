@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.manifest.DurationUnits.ColumnUnit;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import java.util.Collection;
 import java.util.List;
@@ -18,13 +19,25 @@ import java.util.Map;
  * @param clusteringKey the columns by which the rows of each file are sorted
  * @param isModified whether rows were appended or deleted since the table was added or replaced
  * @param parts the files in table order; consecutive versions share the parts that a change does not touch
+ * @param namedRequests the recent appends with an explicit request id, oldest first
  */
 public record Manifest(
         TableSchema schema,
         int replicaCount,
         List<String> clusteringKey,
         boolean isModified,
-        List<ManifestPart> parts) {
+        List<ManifestPart> parts,
+        List<NamedRequest> namedRequests,
+        List<ColumnUnit> durationUnits) {
+    public Manifest(
+            TableSchema schema,
+            int replicaCount,
+            List<String> clusteringKey,
+            boolean isModified,
+            List<ManifestPart> parts) {
+        this(schema, replicaCount, clusteringKey, isModified, parts, List.of(), List.of());
+    }
+
     /**
      * One file; see {@link DataFile} for its id and name.
      *
@@ -43,6 +56,13 @@ public record Manifest(
             FileSample sample,
             List<String> requestIds,
             boolean isParquet) {
+        /** The stored statistics of a Parquet file are its writer's, and may be incorrect. */
+        public Entry {
+            if (isParquet) {
+                statistics = ChunkStatistics.createUnknown(statistics.keySet());
+            }
+        }
+
         public Entry(
                 long fileId,
                 String name,
@@ -114,14 +134,22 @@ public record Manifest(
 
     public Manifest withEntries(List<Entry> entries) {
         List<ManifestPart> newParts = ManifestPart.partitionEntries(entries, listStoredColumns(schema.columns()));
-        return new Manifest(schema, replicaCount, clusteringKey, isModified, newParts);
+        return new Manifest(schema, replicaCount, clusteringKey, isModified, newParts, namedRequests, durationUnits);
     }
 
     public Manifest withReplicaCount(int newReplicaCount) {
-        return new Manifest(schema, newReplicaCount, clusteringKey, isModified, parts);
+        return new Manifest(schema, newReplicaCount, clusteringKey, isModified, parts, namedRequests, durationUnits);
     }
 
     public Manifest withClusteringKey(List<String> newKey) {
-        return new Manifest(schema, replicaCount, newKey, isModified, parts);
+        return new Manifest(schema, replicaCount, newKey, isModified, parts, namedRequests, durationUnits);
+    }
+
+    public Manifest withNamedRequests(List<NamedRequest> newRequests) {
+        return new Manifest(schema, replicaCount, clusteringKey, isModified, parts, newRequests, durationUnits);
+    }
+
+    public Manifest withDurationUnits(List<ColumnUnit> newUnits) {
+        return new Manifest(schema, replicaCount, clusteringKey, isModified, parts, namedRequests, newUnits);
     }
 }

@@ -1,11 +1,15 @@
 package dev.zaffre.storage.manifest;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.ImmutableIntArray;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.manifest.DurationUnits.ColumnUnit;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +28,18 @@ public final class ManifestCodec {
         byte[] readBlob(String blobId) throws IOException;
     }
 
-    private record Header(TableSchema schema, int replicaCount, List<String> clusteringKey, boolean isModified) {}
+    /** An empty list is not written, so that the header of most tables stays readable by the previous release. */
+    private record Header(
+            TableSchema schema,
+            int replicaCount,
+            List<String> clusteringKey,
+            boolean isModified,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            List<NamedRequest> namedRequests,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            List<ColumnUnit> durationUnits) {}
 
     private ManifestCodec() {}
 
@@ -32,7 +47,13 @@ public final class ManifestCodec {
         Map<String, byte[]> newBlobs = new HashMap<>();
         List<String> blobIds = new ArrayList<>();
         blobIds.add(addBlob(
-                new Header(manifest.schema(), manifest.replicaCount(), manifest.clusteringKey(), manifest.isModified()),
+                new Header(
+                        manifest.schema(),
+                        manifest.replicaCount(),
+                        manifest.clusteringKey(),
+                        manifest.isModified(),
+                        manifest.namedRequests(),
+                        manifest.durationUnits()),
                 newBlobs));
         for (ManifestPart part : manifest.parts()) {
             blobIds.add(part.blobId() != null ? part.blobId() : addBlob(part, newBlobs));
@@ -64,7 +85,9 @@ public final class ManifestCodec {
                 header.replicaCount(),
                 header.clusteringKey(),
                 header.isModified(),
-                List.copyOf(parts));
+                List.copyOf(parts),
+                requireNonNullElse(header.namedRequests(), List.of()),
+                requireNonNullElse(header.durationUnits(), List.of()));
     }
 
     private static ManifestPart readPart(String blobId, BlobReader reader) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a manifest by file, by assigned worker and by append. Immutable. */
@@ -67,9 +68,9 @@ public final class ManifestIndex {
         return entriesByFileId.findEntry(fileId);
     }
 
-    /** Returns whether a file has rows of the append with {@code requestId}. */
-    public boolean hasRequest(String requestId) {
-        return parts.stream().anyMatch(part -> part.hasRequest(requestId));
+    /** Returns those {@link Manifest.Entry#requestIds} of all files that start with {@code prefix}. They may repeat. */
+    public Stream<String> streamRequestIds(String prefix) {
+        return parts.stream().flatMap(part -> part.listRequestIds(prefix).stream());
     }
 
     /** Returns the workers that are assigned a file. */

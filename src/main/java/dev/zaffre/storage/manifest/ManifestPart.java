@@ -24,6 +24,12 @@ public record ManifestPart(
 
     private static final int MAX_WEIGHT = 1_024 * ENTRY_WEIGHT;
 
+    public ManifestPart {
+        if (entries.stream().anyMatch(Manifest.Entry::isParquet)) {
+            statistics = ChunkStatistics.createUnknown(statistics.keySet());
+        }
+    }
+
     /** Returns the fewest parts that have {@code entries}, which are files of a table with {@code columns}. */
     public static List<ManifestPart> partitionEntries(List<Manifest.Entry> entries, List<Column> columns) {
         List<ManifestPart> parts = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.manifest;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,11 +14,13 @@ public final class ManifestRevision {
     private final ManifestIndex base;
     private final Map<Long, List<Manifest.Entry>> replacementsByFileId = new HashMap<>();
     private final List<Manifest> sources = new ArrayList<>();
+    private List<NamedRequest> namedRequests;
     private long removedRowCount;
 
     public ManifestRevision(ManifestIndex base) {
         this.base = base;
         sources.add(base.getManifest());
+        namedRequests = base.getManifest().namedRequests();
     }
 
     /** Puts {@code outputs}, which have some or all of the rows of {@code inputs}, at the position of the last input. */
@@ -30,6 +33,10 @@ public final class ManifestRevision {
     /** Adds the columns of {@code files}, and its entries at the end of the table. Call it at most once. */
     public void appendFiles(Manifest files) {
         sources.add(files);
+    }
+
+    public void addNamedRequest(NamedRequest request) {
+        namedRequests = request.appendTo(namedRequests);
     }
 
     /** Replaces each list of new entries by the same files, with the workers that {@code assignWorkers} gives them. */
@@ -62,7 +69,9 @@ public final class ManifestRevision {
                 previous.replicaCount(),
                 previous.clusteringKey(),
                 previous.isModified() || removedRowCount > 0 || sources.size() > 1,
-                parts);
+                parts,
+                namedRequests,
+                DurationUnits.mergeUnits(Lists.transform(sources, Manifest::durationUnits)));
     }
 
     private List<ManifestPart> createParts(List<Manifest.Entry> appended, List<Column> columns) {

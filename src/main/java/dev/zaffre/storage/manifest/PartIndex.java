@@ -8,17 +8,18 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /** A {@link ManifestPart}, indexed once for all table versions that have it. Split indexes start at 0. Thread-safe. */
 public final class PartIndex {
     private final ManifestPart part;
     private final Map<String, List<Manifest.Entry>> entriesByWorkerId = new HashMap<>();
-    private final Set<String> requestIds = new HashSet<>();
+    private final NavigableSet<String> requestIds = new TreeSet<>();
     private final List<Manifest.Entry> sampledEntries;
 
     private final List<Manifest.Entry> compactionCandidates;
@@ -117,8 +118,8 @@ public final class PartIndex {
         return minWorkerCount;
     }
 
-    boolean hasRequest(String requestId) {
-        return requestIds.contains(requestId);
+    Set<String> listRequestIds(String prefix) {
+        return requestIds.subSet(prefix, prefix + Character.MAX_VALUE);
     }
 
     private List<ChunkStatistics> listSplitStatistics(Column column) {
@@ -126,9 +127,12 @@ public final class PartIndex {
         for (Manifest.Entry entry : part.entries()) {
             int firstIndex = statistics.size();
             statistics.addAll(Collections.nCopies(entry.splitRowCounts().size(), entry.statistics()));
-            entry.sample()
-                    .splits()
-                    .forEach(split -> statistics.set(firstIndex + split.key().indexInFile(), split.statistics()));
+            if (!entry.isParquet()) {
+                entry.sample()
+                        .splits()
+                        .forEach(
+                                split -> statistics.set(firstIndex + split.key().indexInFile(), split.statistics()));
+            }
         }
         return StatisticsUnion.selectColumn(statistics, column);
     }

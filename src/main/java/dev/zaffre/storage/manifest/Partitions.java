@@ -1,10 +1,13 @@
 package dev.zaffre.storage.manifest;
 
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Longs;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import java.net.URLDecoder;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Partitions {
     private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
     /** The leading zero of a month or an hour is padding, but that of a longer value, such as a postal code, is data. */
-    private static final Pattern INTEGER = Pattern.compile("-?(\\d{1,2}|[1-9]\\d{2,17})");
+    private static final Pattern INTEGER = Pattern.compile("-?(\\d{1,2}|[1-9]\\d{2,18})");
 
     private static final Pattern PERCENT_WITHOUT_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
 
@@ -66,7 +69,7 @@ public final class Partitions {
         if (values.isEmpty()) {
             return Type.VARCHAR;
         }
-        if (values.stream().allMatch(INTEGER.asMatchPredicate())) {
+        if (values.stream().allMatch(value -> INTEGER.matcher(value).matches() && Longs.tryParse(value) != null)) {
             return values.stream().map(Long::valueOf).distinct().count() == values.size() ? Type.BIGINT : Type.VARCHAR;
         }
         if (Set.of("false", "true").containsAll(values)) {
@@ -82,9 +85,21 @@ public final class Partitions {
         return new Literal(column.type(), values.get(name)).getValue();
     }
 
+    /** Returns whether the percent escapes of {@code directoryName} encode UTF-8. */
+    public static boolean hasUtf8Escapes(String directoryName) {
+        String characterPerByte =
+                new String(directoryName.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
+        return Utf8.isWellFormed(
+                unescape(characterPerByte, StandardCharsets.ISO_8859_1).getBytes(StandardCharsets.ISO_8859_1));
+    }
+
     private static String unescape(String text) {
+        return unescape(text, StandardCharsets.UTF_8);
+    }
+
+    private static String unescape(String text, Charset charset) {
         String escaped = PERCENT_WITHOUT_ESCAPE.matcher(text).replaceAll("%25").replace("+", "%2B");
-        return URLDecoder.decode(escaped, StandardCharsets.UTF_8);
+        return URLDecoder.decode(escaped, charset);
     }
 
     private static boolean isDate(String text) {

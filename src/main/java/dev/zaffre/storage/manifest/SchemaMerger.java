@@ -40,7 +40,7 @@ public final class SchemaMerger {
      *
      * @param typesByName in the order of the columns; an unsupported column has no type
      * @param findFileName returns a file that has the named column, for an error message
-     * @param getStatistics is called only if the types alone do not merge, so it may read the column
+     * @param getStatistics is called only if the types differ, so it may read the column
      */
     public record FileSchema(
             Map<String, @Nullable Type> typesByName,
@@ -135,12 +135,8 @@ public final class SchemaMerger {
 
     private static @Nullable Type mergeTypes(List<FileColumn> columns) {
         Type firstType = columns.getFirst().type();
-        Type merged = firstType;
-        for (FileColumn column : columns) {
-            merged = widenTypes(merged, column.type());
-        }
-        if (merged != null) {
-            return merged;
+        if (columns.stream().allMatch(column -> Objects.equals(firstType, column.type()))) {
+            return firstType;
         }
         List<FileColumn> withValues = columns.stream()
                 .filter(column -> column.statistics().get().mayHaveValues())

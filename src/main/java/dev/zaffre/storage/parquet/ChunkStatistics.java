@@ -1,8 +1,11 @@
 package dev.zaffre.storage.parquet;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,10 @@ public record ChunkStatistics(
     /** Returns the statistics of a column that has the same value in every row. */
     public static ChunkStatistics ofConstant(Literal bound) {
         return new ChunkStatistics(bound.text(), bound.text(), bound.text() == null, bound.text() != null);
+    }
+
+    public static Map<String, ChunkStatistics> createUnknown(Set<String> columnNames) {
+        return Maps.toMap(columnNames, _ -> UNKNOWN);
     }
 
     /** Returns the type of the bounds of a column. A truncated bound of a VARCHAR may not be valid UTF-8. */

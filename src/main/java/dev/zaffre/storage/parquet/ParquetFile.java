@@ -4,6 +4,9 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
 import dev.zaffre.storage.parquet.SchemaConverter.Field;
 import java.io.ByteArrayInputStream;
@@ -15,6 +18,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -23,9 +29,10 @@ import org.apache.parquet.format.RowGroup;
  * What the footer and the page headers of one file say.
  *
  * @param columnNames every top-level column, in file order; {@code layout} lacks those of an unsupported type
+ * @param durationUnits by name, the unit of each column that has values and was written from an Arrow duration
  */
 @SuppressWarnings("NullAway") // Every Thrift getter is nullable; a missing field is reported as a corrupt file.
-public record ParquetFile(List<String> columnNames, ParquetLayout layout) {
+public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<String, String> durationUnits) {
     /** "PAR1". */
     private static final int MAGIC = 0x31524150;
 
@@ -48,8 +55,20 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout) {
         if (new HashSet<>(columnNames).size() != columnNames.size()) {
             throw new IOException("a name occurs twice among the columns " + columnNames);
         }
-        List<Field> fields =
-                allFields.stream().filter(field -> field.column() != null).toList();
+        Map<String, String> declaredUnits = ArrowMetadata.readDurationUnits(footer);
+        Map<String, String> durationUnits = new TreeMap<>();
+        List<Field> fields = new ArrayList<>();
+        for (Field field : allFields) {
+            if (field.column() != null) {
+                fields.add(field);
+            } else if (hasOnlyNulls(file, footer, field)) {
+                // With any supported type, it merges with the columns of other files.
+                fields.add(new Field(field.name(), field.leafIndex(), field.physicalColumn(), field.physicalColumn()));
+            }
+            if (declaredUnits.containsKey(field.name()) && !hasOnlyNulls(file, footer, field)) {
+                durationUnits.put(field.name(), declaredUnits.get(field.name()));
+            }
+        }
         List<ParquetColumn> columns =
                 fields.stream().map(field -> requireNonNull(field.column())).toList();
         List<SplitLayout> splits = new ArrayList<>();
@@ -60,7 +79,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout) {
             }
             splits.addAll(divideRowGroup(rowGroup, pages));
         }
-        return new ParquetFile(columnNames, new ParquetLayout(columns, splits));
+        return new ParquetFile(columnNames, new ParquetLayout(columns, splits), durationUnits);
     }
 
     public static long findFooterOffset(MemorySegment file) throws IOException {
@@ -73,6 +92,34 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout) {
             throw new IOException("the footer has the invalid size " + footerSize);
         }
         return size - 8 - footerSize;
+    }
+
+    /** Decodes the column up to its first split with a value, because the footer's statistics may be incorrect. */
+    private static boolean hasOnlyNulls(MemorySegment file, FileMetaData footer, Field field) throws IOException {
+        if (field.physicalColumn() == null) {
+            return false;
+        }
+        for (RowGroup rowGroup : listRowGroups(footer)) {
+            ChunkPages chunk = new ChunkPages(file, getChunk(rowGroup, field), rowGroup.getNum_rows());
+            for (SplitLayout split : divideRowGroup(rowGroup, List.of(chunk))) {
+                ChunkLocation location = split.chunks().getFirst();
+                ChunkDecoder.Pages pages = new ChunkDecoder.Pages(
+                        file.asSlice(
+                                location.dictionaryPage().offset(),
+                                location.dictionaryPage().length()),
+                        file.asSlice(
+                                location.dataPages().offset(),
+                                location.dataPages().length()));
+                try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+                    Vector values =
+                            ChunkDecoder.decode(field.physicalColumn(), location, split.rowCount(), pages, memory);
+                    if (!IntStream.range(0, split.rowCount()).allMatch(values::isNull)) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
     }
 
     private static FileMetaData readFooter(MemorySegment file) throws IOException {

@@ -18,8 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class SchemaConverter {
     private SchemaConverter() {}
 
-    /** A top-level field. {@code column} is absent if it is nested or has no SQL type. */
-    record Field(String name, int leafIndex, @Nullable ParquetColumn column) {}
+    /**
+     * A top-level field. {@code column} is absent if it is nested or has no SQL type.
+     *
+     * @param physicalColumn the column without its logical type; absent if it is nested
+     */
+    record Field(
+            String name,
+            int leafIndex,
+            @Nullable ParquetColumn column,
+            @Nullable ParquetColumn physicalColumn) {}
 
     static List<Field> convertSchema(List<SchemaElement> schema) {
         Iterator<SchemaElement> elements = schema.iterator();
@@ -28,7 +36,12 @@ final class SchemaConverter {
         int leafCount = 0;
         while (fields.size() < fieldCount) {
             SchemaElement element = elements.next();
-            fields.add(new Field(element.getName(), leafCount, convertField(element)));
+            if (element.getName().isEmpty()) {
+                // SQL has no empty identifier.
+                element.setName("_c" + fields.size());
+            }
+            SchemaElement physical = element.deepCopy().setLogicalType(null).setConverted_type(null);
+            fields.add(new Field(element.getName(), leafCount, convertField(element), convertField(physical)));
             leafCount += skipDescendants(element, elements);
         }
         return fields;

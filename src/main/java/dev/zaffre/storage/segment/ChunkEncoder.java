@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.BitPacking;
 import dev.zaffre.columnar.CommonStep;
+import dev.zaffre.columnar.Gather;
 import dev.zaffre.columnar.LongBounds;
 import dev.zaffre.columnar.Packing;
 import dev.zaffre.columnar.Strings;
@@ -44,10 +45,18 @@ public final class ChunkEncoder {
         return new Chunk(new ChunkEncoder(vector, rowCount, memory).writeChunk(), memory);
     }
 
-    /** Returns the chunk that repeats row 0 of {@code value}, in constant time and space. A string is at most 1 MB. */
+    /** Returns the chunk that repeats row 0 of {@code value}; unless it needs 128 bits, in constant space. A string is at most 1 MB. */
     public static Chunk encodeConstant(Vector value, int rowCount, MemoryContext memory) {
         Chunk oneRow = encode(value, 1, memory);
         ChunkHeader header = oneRow.getHeader();
+        if (header.encoding() == Encoding.WORD_PAIRS) {
+            try (MemoryContext scratch = memory.createChild()) {
+                Buffer words = scratch.allocate(16L * rowCount);
+                Gather.gatherValues(2, value.values(), new int[rowCount], rowCount, words, 0);
+                return encode(new Vector(value.type(), words, null, null), rowCount, scratch)
+                        .copyTo(memory);
+            }
+        }
         if (oneRow.getBlock(0).getContent().size() > 0) {
             throw new IllegalArgumentException("A constant of type " + value.type() + " needs a payload");
         }

@@ -184,6 +184,15 @@ class TableHistoryTest {
                 .toList();
     }
 
+    @Test
+    void aRequestIdWhoseRowsWereDeletedMustBeRefusedAndNotSkipped() {
+        addChange(Operation.APPEND, 10, ChangeResult.REFUSED, createSuccess(1000, 2000, ChangeResult.REFUSED));
+        assertViolation(null);
+
+        addChange(Operation.APPEND, 10, ChangeResult.REFUSED, createSuccess(3000, 4000, ChangeResult.REPEAT));
+        assertViolation(Guarantee.ATOMIC_CHANGES);
+    }
+
     private void addAppend(Attempt... attempts) {
         addChange(Operation.APPEND, 15, FIVE_ROWS, attempts);
     }

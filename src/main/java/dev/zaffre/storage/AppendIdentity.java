@@ -1,0 +1,167 @@
+package dev.zaffre.storage;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.manifest.ContentHash;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestIndex;
+import dev.zaffre.storage.manifest.ManifestRevision;
+import dev.zaffre.storage.manifest.NamedRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the repeats of one append. Its rows have the tag {@code REQUEST:CONTENT:FILE} in {@link Manifest.Entry#requestIds}.
+ * REQUEST is a hash of the explicit request id; without one, it is the content id and CONTENT is empty. FILE identifies the
+ * source file of an import on the workers, because the set of those files changes with the set of workers. The tags of the
+ * previous release are only REQUEST.
+ */
+final class AppendIdentity {
+    private static final String SEPARATOR = ":";
+    private static final int CONTENT_FIELD = 1;
+    private static final int FILE_FIELD = 2;
+
+    private final Append request;
+    private final @Nullable String explicitId;
+    private final Supplier<FileImport> files;
+
+    /** A hash of the files and the predicate for each of {@link FileImport#listSourceFileIds}. */
+    private final Supplier<List<String>> contentIds;
+
+    AppendIdentity(Append request, Supplier<FileImport> files) {
+        this.request = request;
+        this.files = files;
+        explicitId = request.requestId() == null ? null : ContentHash.compute("id " + request.requestId());
+        contentIds = Suppliers.memoize(() -> files.get().listSourceFileIds().stream()
+                .map(ids -> ContentHash.compute(
+                        "files " + new TreeSet<>(ids) + requireNonNullElse(request.predicate(), "")))
+                .toList());
+    }
+
+    /** Returns whether {@code table} has rows that the previous release appended. */
+    static boolean hasLegacyAppends(ManifestIndex table) {
+        return table.streamRequestIds("").anyMatch(tag -> !tag.contains(SEPARATOR));
+    }
+
+    /** Returns whether {@code table} has this append. Throws INVALID_REQUEST if it is neither a repeat nor a new request. */
+    boolean isRepeat(ManifestIndex table) {
+        return explicitId != null ? isNamedRepeat(table, explicitId) : hasSameFiles(table);
+    }
+
+    /** Adds {@code stored}, the result of {@link FileImport#storeFiles}, to {@code revision} as the rows of this append. */
+    void appendFiles(ManifestRevision revision, Manifest stored) {
+        String contentId = contentIds.get().getFirst();
+        String prefix = (explicitId == null ? contentId + SEPARATOR : explicitId + SEPARATOR + contentId) + SEPARATOR;
+        revision.appendFiles(stored.withEntries(stored.entries().stream()
+                .filter(entry -> entry.countRows() > 0)
+                .map(entry -> entry.withRequestIds(
+                        List.of(prefix + (request.source().onWorkers() ? computeFileField(entry.requestIds()) : ""))))
+                .toList()));
+        if (explicitId != null) {
+            revision.addNamedRequest(new NamedRequest(
+                    explicitId, contentId, stored.schema().rowCount() > 0, System.currentTimeMillis()));
+        }
+    }
+
+    private boolean isNamedRepeat(ManifestIndex table, String requestId) {
+        Optional<String> tag = table.streamRequestIds(requestId).findFirst();
+        Optional<NamedRequest> earlier = table.getManifest().namedRequests().stream()
+                .filter(named -> named.requestId().equals(requestId) && !named.isExpired(System.currentTimeMillis()))
+                .findFirst();
+        if (tag.isEmpty() && earlier.isEmpty()) {
+            return false;
+        }
+        if (tag.isEmpty() && earlier.get().hasRows()) {
+            throw createReuseError(TableAdministration.DELETED_APPEND_REASON);
+        }
+        String contentId = tag.map(text -> getField(text, CONTENT_FIELD))
+                .orElseGet(() -> earlier.orElseThrow().contentId());
+        if (!contentId.isEmpty() && !mayHaveContent(table, contentId)) {
+            throw createReuseError("it had other files or another predicate");
+        }
+        return true;
+    }
+
+    /** A repeat with an explicit id succeeds after its files were removed. */
+    private boolean mayHaveContent(ManifestIndex table, String contentId) {
+        try {
+            return contentIds.get().contains(contentId) || computeOverlap(table) == Overlap.ALL;
+        } catch (ZaffreException e) {
+            if (SourceDirectory.isAbsentSourceError(e)) {
+                return true;
+            }
+            throw e;
+        }
+    }
+
+    private boolean hasSameFiles(ManifestIndex table) {
+        if (contentIds.get().stream().flatMap(table::streamRequestIds).findAny().isPresent()) {
+            return true;
+        }
+        // With a predicate, a new file makes the request a correction, but a missing one may also be that of a drained
+        // worker.
+        Overlap overlap = computeOverlap(table);
+        if (overlap == (request.predicate() == null ? Overlap.PARTIAL : Overlap.ALL)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    ("Files of %s were already appended to %s, as part of another set of files; no table was changed."
+                                    + " Leave them out, or name a new --request-id to append all of these files")
+                            .formatted(request.source().directory(), request.tableName()));
+        }
+        return overlap == Overlap.ALL;
+    }
+
+    /** How many of the workers' files the table has from appends with the same explicit id and predicate. */
+    private enum Overlap {
+        NONE,
+        PARTIAL,
+        ALL
+    }
+
+    private Overlap computeOverlap(ManifestIndex table) {
+        if (!(files.get() instanceof ShardImport shards)) {
+            return Overlap.NONE;
+        }
+        Set<String> fields = shards.listEntries().stream()
+                .filter(entry -> entry.countRows() > 0)
+                .map(entry -> computeFileField(entry.requestIds()))
+                .collect(Collectors.toSet());
+        long storedCount = table.streamRequestIds("")
+                .map(tag -> getField(tag, FILE_FIELD))
+                .filter(field -> !field.isEmpty() && fields.contains(field))
+                .distinct()
+                .count();
+        if (storedCount == 0) {
+            return Overlap.NONE;
+        }
+        return storedCount == fields.size() ? Overlap.ALL : Overlap.PARTIAL;
+    }
+
+    /** {@code sourceIds} is empty if a worker of the previous release has imported the file. */
+    private String computeFileField(List<String> sourceIds) {
+        return sourceIds.isEmpty()
+                ? ""
+                : ContentHash.compute(sourceIds + " " + explicitId + " " + requireNonNullElse(request.predicate(), ""));
+    }
+
+    private static String getField(String tag, int index) {
+        return Splitter.on(SEPARATOR).splitToStream(tag).skip(index).findFirst().orElse("");
+    }
+
+    private ZaffreException createReuseError(String reason) {
+        return new ZaffreException(
+                ErrorCode.INVALID_REQUEST,
+                "The request '%s' was already appended to %s, and %s; no table was changed. A new append needs a new --request-id"
+                        .formatted(request.requestId(), request.tableName(), reason));
+    }
+}

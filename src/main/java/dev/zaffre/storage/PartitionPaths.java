@@ -1,0 +1,168 @@
+package dev.zaffre.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.DataFile;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.Partitions;
+import dev.zaffre.storage.manifest.SchemaMerger;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Finds the {@code column=value} directories of source files, also above the source and behind symbolic links. */
+final class PartitionPaths {
+    /** One path to a file; {@code isDirect} if it has no symbolic link below the source. */
+    private record Alias(Path path, String relativeName, Path realPath, boolean isDirect) {
+        /** Returns whether this is only a shortcut to {@code other}, as {@code latest} is to {@code day=3}. */
+        boolean isShortcutTo(Alias other) {
+            var values = Partitions.parseValues("/" + relativeName).entrySet();
+            var otherValues = Partitions.parseValues("/" + other.relativeName).entrySet();
+            return otherValues.containsAll(values)
+                    && (otherValues.size() > values.size() || (other.isDirect && !isDirect));
+        }
+    }
+
+    private PartitionPaths() {}
+
+    /**
+     * Returns a relative name with all partition directories for each of {@code files}, which are below {@code directory}. It
+     * leaves out a link to another of them, unless the link has partition values of its own.
+     */
+    static Map<Path, String> nameFiles(Path directory, List<Path> files) {
+        Path realDirectory = getRealPath(directory);
+        List<Alias> aliases = files.stream()
+                .map(path -> {
+                    Path relative = directory.relativize(path);
+                    Path realPath = getRealPath(path);
+                    requireUtf8(relative.resolveSibling(""));
+                    return new Alias(
+                            path, relative.toString(), realPath, realPath.equals(realDirectory.resolve(relative)));
+                })
+                .toList();
+        Map<Path, List<Alias>> aliasesByRealPath = aliases.stream().collect(Collectors.groupingBy(Alias::realPath));
+        String prefix = getTrailingPrefix(resolvePartitionLinks(directory));
+        Map<Path, String> names = new LinkedHashMap<>();
+        for (Alias alias : aliases) {
+            if (requireNonNull(aliasesByRealPath.get(alias.realPath())).stream().noneMatch(alias::isShortcutTo)) {
+                String name = prefix + alias.relativeName();
+                boolean usesTarget =
+                        !alias.isDirect() && Partitions.parseValues("/" + name).isEmpty();
+                names.put(
+                        alias.path(),
+                        (usesTarget ? getTrailingPrefix(alias.realPath().resolveSibling("")) : "") + name);
+            }
+        }
+        return names;
+    }
+
+    /** Returns the directories of {@code source} that name one of {@code columns}, and are followed by a plain name. */
+    static List<String> listOuterDirectories(Path source, List<Column> columns) {
+        List<String> outer = listComponents(source).reversed().stream()
+                .dropWhile(PartitionPaths::isPartition)
+                .toList();
+        return selectDirectories(outer.reversed(), columns);
+    }
+
+    /** Returns whether a file of {@code table} is below a partition directory for the same column as {@code directoryName}. */
+    static boolean namesPartitionColumn(String directoryName, Manifest table) {
+        return table.parts().stream()
+                .flatMap(part -> part.entries().stream())
+                .anyMatch(entry -> namesAnyColumn(
+                        directoryName, Partitions.parseValues(entry.name()).keySet()));
+    }
+
+    /**
+     * Returns the prefixes that the previous release may have given the files of {@code source}. It took the directories that
+     * named a column at that time, and a table gains columns only at the end of {@code columns}.
+     */
+    static List<String> listLegacyPrefixes(Path source, List<Column> columns) {
+        List<String> components = selectDirectories(listComponents(source), columns);
+        return IntStream.rangeClosed(0, columns.size())
+                .mapToObj(count -> joinDirectories(selectDirectories(components, columns.subList(0, count))))
+                .distinct()
+                .toList();
+    }
+
+    static String joinDirectories(List<String> directoryNames) {
+        return directoryNames.stream().map(name -> name + "/").collect(Collectors.joining());
+    }
+
+    /** Returns the consecutive partition directories at the end of {@code directory}. */
+    private static String getTrailingPrefix(Path directory) {
+        List<Path> trailing = Lists.newArrayList(directory).reversed().stream()
+                .takeWhile(component -> isPartition(component.toString()))
+                .toList();
+        trailing.forEach(PartitionPaths::requireUtf8);
+        return joinDirectories(Lists.transform(trailing.reversed(), Path::toString));
+    }
+
+    /** Follows the symbolic links in {@code directory} that have a plain name and lead to a partition directory. */
+    private static Path resolvePartitionLinks(Path directory) {
+        Path absolute = directory.toAbsolutePath();
+        Path resolved = requireNonNull(absolute.getRoot());
+        for (Path component : absolute) {
+            resolved = resolved.resolve(component);
+            if (component.toString().equals("..")
+                    || (!isPartition(component.toString())
+                            && Files.isSymbolicLink(resolved)
+                            && isPartition(String.valueOf(getRealPath(resolved).getFileName())))) {
+                resolved = getRealPath(resolved);
+            }
+        }
+        return resolved.normalize();
+    }
+
+    /** Distinct values that are not UTF-8, as bytes or as percent escapes, would be decoded to the same text. */
+    private static void requireUtf8(Path directories) {
+        for (Path component : directories) {
+            String name = component.toString();
+            if (isPartition(name) && !(component.equals(Path.of(name)) && Partitions.hasUtf8Escapes(name))) {
+                throw new ZaffreException(
+                        ErrorCode.DATA_CORRUPT, "The name of the partition directory " + name + " is not UTF-8");
+            }
+        }
+    }
+
+    private static List<String> listComponents(Path path) {
+        return Streams.stream(path.normalize()).map(Path::toString).toList();
+    }
+
+    private static List<String> selectDirectories(List<String> directoryNames, List<Column> columns) {
+        return directoryNames.stream()
+                .filter(name -> namesAnyColumn(name, Lists.transform(columns, Column::name)))
+                .toList();
+    }
+
+    private static boolean namesAnyColumn(String directoryName, Collection<String> columnNames) {
+        return listColumnNames(directoryName).stream()
+                .anyMatch(name -> SchemaMerger.findName(columnNames, name).isPresent());
+    }
+
+    private static boolean isPartition(String directoryName) {
+        return !listColumnNames(directoryName).isEmpty();
+    }
+
+    private static Collection<String> listColumnNames(String directoryName) {
+        return Partitions.parseValues("/" + directoryName + "/").keySet();
+    }
+
+    private static Path getRealPath(Path path) {
+        try {
+            return path.toRealPath();
+        } catch (IOException e) {
+            throw DataFile.createReadError(path.toString(), e);
+        }
+    }
+}

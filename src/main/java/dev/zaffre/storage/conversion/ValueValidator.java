@@ -1,0 +1,66 @@
+package dev.zaffre.storage.conversion;
+
+import com.google.common.base.Utf8;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Int128;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.NativeMemory;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Refuses imported values outside their column's type. Parquet can represent them, but queries rely on the type. */
+final class ValueValidator {
+    private static final long NON_ASCII_BITS = 0x8080_8080_8080_8080L;
+
+    private ValueValidator() {}
+
+    /** Throws DATA_CORRUPT, with {@code fileName}, unless each value of {@code rows} is valid for its one of {@code columns}. */
+    static void requireValidValues(Batch rows, List<Column> columns, String fileName) {
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
+            if (!hasValidValues(rows.getColumn(index), rows.rowCount())) {
+                throw new ZaffreException(
+                        ErrorCode.DATA_CORRUPT,
+                        "Cannot read file %s: column %s has a value that is not a valid %s"
+                                .formatted(
+                                        fileName,
+                                        column.name(),
+                                        column.type().equals(Type.VARCHAR) ? "UTF-8 string" : column.type()));
+            }
+        }
+    }
+
+    private static boolean hasValidValues(Vector values, int rowCount) {
+        Type type = values.type();
+        IntPredicate isValid = switch (type.kind()) {
+            case TINYINT -> row -> values.getLong(row) == (byte) values.getLong(row);
+            case SMALLINT -> row -> values.getLong(row) == (short) values.getLong(row);
+            case DECIMAL ->
+                type.getLayout() == Layout.LONG
+                        ? row -> Int128.fitsPrecision(values.getLong(row), values.getLong(row) >> 63, type.precision())
+                        : row -> Int128.fitsPrecision(values.getLow(row), values.getHigh(row), type.precision());
+            case VARCHAR -> row -> isUtf8(values.getStringAddress(row), values.getStringLength(row));
+            default -> null;
+        };
+        return isValid == null || IntStream.range(0, rowCount).allMatch(row -> values.isNull(row) || isValid.test(row));
+    }
+
+    /** Copies the string to the heap only if it is not ASCII. */
+    private static boolean isUtf8(long address, int length) {
+        long bits = 0;
+        int offset = 0;
+        for (; offset + Long.BYTES <= length; offset += Long.BYTES) {
+            bits |= NativeMemory.getLong(address + offset);
+        }
+        for (; offset < length; offset++) {
+            bits |= NativeMemory.getByte(address + offset) & 0xFF;
+        }
+        return (bits & NON_ASCII_BITS) == 0 || Utf8.isWellFormed(NativeMemory.toArray(address, length));
+    }
+}

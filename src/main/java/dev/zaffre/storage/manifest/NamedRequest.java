@@ -1,0 +1,29 @@
+package dev.zaffre.storage.manifest;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An append with an explicit request id, which a table remembers independently of its rows.
+ *
+ * @param contentId a hash of its files and its predicate
+ */
+public record NamedRequest(String requestId, String contentId, boolean hasRows, long epochMillis) {
+    private static final Duration RETENTION = Duration.ofDays(7);
+
+    /** Every commit of the table stores all of them again. */
+    private static final int MAX_COUNT = 10_000;
+
+    /** Returns the unexpired ones of {@code earlierRequests}, which are oldest first, followed by this one. */
+    public List<NamedRequest> appendTo(List<NamedRequest> earlierRequests) {
+        return Stream.concat(earlierRequests.stream(), Stream.of(this))
+                .skip(Math.max(0, earlierRequests.size() + 1 - MAX_COUNT))
+                .filter(request -> !request.isExpired(epochMillis))
+                .toList();
+    }
+
+    public boolean isExpired(long nowMillis) {
+        return nowMillis - epochMillis > RETENTION.toMillis();
+    }
+}

@@ -1,0 +1,197 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.StorageCluster.WRITER;
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.WorkerAdministration.WorkerChange;
+import dev.zaffre.storage.manifest.CatalogFile;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.Response;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clients, workers and racks disappear around a table change. */
+class CommitSafetyTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    @TempDir
+    Path root;
+
+    private StorageCluster cluster;
+
+    @BeforeEach
+    void createCluster() {
+        cluster = new StorageCluster(root);
+        cluster.setSetting("storage.recovery_timeout", "100ms");
+        cluster.setSetting("storage.report_interval", "50ms");
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void aChangeWhoseClientHasEndedDoesNotRemoveLaterRows() {
+        cluster.startNodes(1);
+        addTable("t", writeSource(1, 1));
+        try (Transport client = TestNodes.startTransport("client")) {
+            var probe = new CompletableFuture<Response<Empty>>();
+            var _ = runUntilProbe(
+                    client, probe, TableAdministration.APPEND_ROWS, new Append("t", writeSource(2, 1), "true", null));
+        }
+
+        cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", writeSource(3, 1), null, null));
+
+        waitUntil("the file of the aborted change is deleted", () -> countCopies("worker-0") == 2);
+        assertThat(cluster.readTable("t")).hasToString("[[1], [3]]");
+    }
+
+    @Test
+    void aResponseFromBeforeAConflictingCommitDoesNotPermitARetry() {
+        cluster.startNodes(1);
+        addTable("t", writeSource(1, 1));
+        Source corrected = writeSource(3, 1);
+        try (Transport client = TestNodes.startTransport("client")) {
+            var probe = new CompletableFuture<Response<Empty>>();
+            var change = runUntilProbe(
+                    client,
+                    probe,
+                    TableAdministration.CHANGE_TABLE,
+                    new TableChange(Action.REPLACE, "t", writeSource(2, 1)));
+            cluster.changeTable(WRITER, new TableChange(Action.REPLACE, "t", corrected));
+            probe.complete(Response.of(Empty.INSTANCE));
+
+            assertThatThrownBy(change::join).hasMessageContaining("client");
+        }
+        waitUntil("the unused files are deleted", () -> countCopies("worker-0") == 1);
+        assertThat(cluster.readTable("t")).hasToString("[[3]]");
+    }
+
+    @Test
+    void theFirstChangeKnowsAnAbsentWorker() {
+        cluster.startNodes(2);
+        waitForVoterCount(3);
+        cluster.stopNode("worker-1");
+        Source source = writeSource(1, 0);
+
+        assertThatThrownBy(() -> addTable("t", source)).hasMessageContaining("Cannot store 2 replicas");
+        assertThatThrownBy(() -> addTable("t", new Source(source.directory(), true, 1)))
+                .hasMessageContaining("absent workers [worker-1]");
+    }
+
+    @Test
+    void aWorkerThatJoinedAfterTheLastChangeIsKnownToALaterCoordinator() {
+        cluster.startNodes(4);
+        waitForVoterCount(5);
+        Source source = writeSource(1, 0);
+        addTable("t", source);
+        cluster.startWorker("worker-4");
+        cluster.waitUntilCaughtUp("worker-4");
+        cluster.stopNode("worker-4");
+        cluster.addCoordinator("coordinator-1");
+        TableChange change = new TableChange(Action.ADD, "u", new Source(source.directory(), true, 0));
+
+        assertThatThrownBy(() -> cluster.changeTable("coordinator-1", change))
+                .hasMessageContaining("absent workers [worker-4]");
+    }
+
+    @Test
+    void aTableIsNotCommittedToAWorkerThatWasStoppedAndDrained() {
+        cluster.startNodes(3);
+        waitForVoterCount(4);
+        try (Transport client = TestNodes.startTransport("client")) {
+            var probe = new CompletableFuture<Response<Empty>>();
+            var change = runUntilProbe(
+                    client,
+                    probe,
+                    TableAdministration.CHANGE_TABLE,
+                    new TableChange(Action.ADD, "t", writeSource(1, 1)));
+            String holderId = StorageCluster.listWorkerIds(3).stream()
+                    .filter(id -> countCopies(id) == 1)
+                    .findFirst()
+                    .orElseThrow();
+            cluster.stopNode(holderId);
+            cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange(holderId));
+            probe.complete(Response.of(Empty.INSTANCE));
+
+            assertThatThrownBy(change::join).hasMessageContaining("No live worker has a copy of t/a.parquet");
+        }
+        assertThat(cluster.call(WRITER, TableAdministration.LIST_TABLES, Empty.INSTANCE)
+                        .tables())
+                .isEmpty();
+    }
+
+    @Test
+    void aFileThatWasStoredInOneRackGetsASecondRackOnceItIsConnected() {
+        cluster.setSetting("node.rack", "a");
+        cluster.startNodes(2);
+        addTable("t", writeSource(1, 2));
+
+        cluster.setSetting("node.rack", "b");
+        cluster.startWorker("worker-2");
+
+        waitUntil(
+                "each rack has one copy",
+                () -> countCopies("worker-2") == 1 && countCopies("worker-0", "worker-1") == 1);
+        assertThat(cluster.readTable("t")).hasToString("[[1]]");
+    }
+
+    /** Returns the pending call once its first probe waits for {@code firstResponse}. A second probe finds the client gone. */
+    private <H> CompletableFuture<?> runUntilProbe(
+            Transport client, CompletableFuture<Response<Empty>> firstResponse, RequestType<H, ?> type, H request) {
+        CompletableFuture<Boolean> probed = new CompletableFuture<>();
+        client.registerHandler(ClientProbe.PROBE_CLIENT, (connection, _, _) -> {
+            if (!probed.complete(true)) {
+                connection.close("the client has ended");
+                return new CompletableFuture<>();
+            }
+            return firstResponse;
+        });
+        CompletableFuture<?> call = client.connect(cluster.getWriterAddress()).call(type, request, TIMEOUT);
+        waitUntil("the change is about to commit", () -> probed.isDone() || call.isDone());
+        return call;
+    }
+
+    private void waitForVoterCount(int voterCount) {
+        waitUntil(
+                "every voter has the group",
+                () -> Stream.concat(Stream.of(WRITER), StorageCluster.listWorkerIds(voterCount - 1).stream())
+                        .map(id -> new CatalogFile(new StorageDirectory(cluster.getNodeDirectory(id))).readGroup())
+                        .allMatch(stored ->
+                                stored != null && stored.group().voters().size() == voterCount));
+    }
+
+    private Source writeSource(int id, int replicaCount) {
+        Path directory = root.resolve("source-" + id);
+        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT " + id + " AS id");
+        return new Source(directory.toString(), false, replicaCount);
+    }
+
+    private void addTable(String name, Source source) {
+        cluster.changeTable(WRITER, new TableChange(Action.ADD, name, source));
+    }
+
+    private int countCopies(String... workerIds) {
+        return Stream.of(workerIds)
+                .mapToInt(id -> cluster.listFiles(id, ".index").size())
+                .sum();
+    }
+}
