@@ -1,11 +1,16 @@
 package dev.zaffre.cli.cluster;
 
+import com.google.common.collect.Range;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -14,8 +19,7 @@ import java.util.stream.IntStream;
 final class Ports {
     private static final int LAST_PORT = 65_535;
     private static final int FIRST_RANDOM_PORT = 10_000;
-    /** Outgoing connections use the ports from here on, and could take the port of a node that is down. */
-    private static final int FIRST_EPHEMERAL_PORT = 32_768;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
     private Ports() {}
 
@@ -38,9 +42,7 @@ final class Ports {
     /** Returns {@code count} free ports that are not among {@code reservedPorts}, which belong to nodes that may be down. */
     static List<Integer> chooseAdditionalPorts(int firstPort, Set<Integer> reservedPorts, int count) {
         IntStream candidates = firstPort == 0
-                ? ThreadLocalRandom.current()
-                        .ints(FIRST_RANDOM_PORT, FIRST_EPHEMERAL_PORT)
-                        .distinct()
+                ? shufflePorts(readPortRange(EPHEMERAL_RANGE_FILE))
                 : IntStream.rangeClosed(firstPort, LAST_PORT);
         List<Integer> ports = candidates
                 .filter(port -> !reservedPorts.contains(port) && isFree(port))
@@ -52,6 +54,30 @@ final class Ports {
                     ErrorCode.INVALID_CONFIGURATION, "Fewer than " + count + " free ports follow port " + firstPort);
         }
         return ports;
+    }
+
+    /**
+     * Returns the ports in random order, with {@code ephemeralPorts} last: an outgoing connection could take one of
+     * those while its node is down.
+     */
+    static IntStream shufflePorts(Range<Integer> ephemeralPorts) {
+        int[] ports = IntStream.rangeClosed(FIRST_RANDOM_PORT, LAST_PORT).toArray();
+        IntArrays.shuffle(ports, ThreadLocalRandom.current());
+        return IntStream.concat(
+                IntStream.of(ports).filter(port -> !ephemeralPorts.contains(port)),
+                IntStream.of(ports).filter(ephemeralPorts::contains));
+    }
+
+    static Range<Integer> readPortRange(Path file) {
+        try (Scanner scanner = new Scanner(file, StandardCharsets.US_ASCII)) {
+            return Range.closed(scanner.nextInt(), scanner.nextInt());
+        } catch (IOException e) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "Cannot read the ephemeral port range from " + file
+                            + ". Start the cluster with a --port other than 0.",
+                    e);
+        }
     }
 
     /** Another program on a node's port could answer the health check in its place, so this is checked up front. */
