@@ -61,11 +61,8 @@ class ArchitectureTest {
 
     /** They can deadlock while classes load. */
     @ArchTest
-    static final ArchRule NODES_USE_NO_VIRTUAL_THREADS = noClasses()
-            .that()
-            .resideOutsideOfPackages(toPatterns("bench", "cli", "client"))
-            .should()
-            .accessTargetWhere(target(nameMatching("ofVirtual|.*VirtualThread.*")));
+    static final ArchRule NO_CLASS_USES_VIRTUAL_THREADS =
+            noClasses().should().accessTargetWhere(target(nameMatching("ofVirtual|.*VirtualThread.*")));
 
     private static String[] toPatterns(String... packageNames) {
         return Stream.of(packageNames).map(name -> "dev.zaffre." + name + "..").toArray(String[]::new);

@@ -3,6 +3,7 @@ package dev.zaffre.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.CountingInputStream;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
@@ -110,7 +111,7 @@ public final class ResultReader<T> implements AutoCloseable {
             Query fetchedQuery = query;
             FutureTask<Page<Measured<T>>> page = new FutureTask<>(() -> fetchedQuery.fetchPage(fetch, decoder));
             pendingFetches.add(new PendingFetch<>(fetch, page));
-            Thread.startVirtualThread(page);
+            BlockingTasks.start(page);
         }
     }
 
@@ -154,7 +155,7 @@ public final class ResultReader<T> implements AutoCloseable {
 
     /** Deletes a query in the background, since its coordinator may not answer. Otherwise the query expires. */
     private static void abandonQuery(Query lostQuery) {
-        Thread.startVirtualThread(new FutureTask<>(() -> {
+        BlockingTasks.start(new FutureTask<>(() -> {
             lostQuery.close();
             return lostQuery;
         }));

@@ -21,7 +21,7 @@ import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.support.ClassicRequestBuilder;
 
 /**
- * A thread-safe, blocking client of the HTTP API, suited to virtual threads. An error that the server reports is a
+ * A thread-safe, blocking client of the HTTP API. An error that the server reports is a
  * {@link ZaffreException}; an unreachable server is an IOException.
  */
 public final class ZaffreClient implements AutoCloseable {

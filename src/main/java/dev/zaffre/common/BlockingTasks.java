@@ -4,7 +4,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Runs a node's blocking work on reused platform threads. Nodes use no virtual threads, which can deadlock while classes
+ * Runs blocking work on reused platform threads. Zaffre uses no virtual threads, which can deadlock while classes
  * load; journal/worker-isolation.md.
  */
 public final class BlockingTasks {
@@ -18,7 +18,10 @@ public final class BlockingTasks {
 
     /** Returns an executor that starts each task at once, on a daemon thread that ends after a minute without work. */
     public static ExecutorService createExecutor(String threadName) {
-        return Executors.newCachedThreadPool(
-                Thread.ofPlatform().name(threadName + "-", 0).daemon().factory());
+        return Executors.newCachedThreadPool(Thread.ofPlatform()
+                .name(threadName + "-", 0)
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .factory());
     }
 }

@@ -45,7 +45,7 @@ public record HistoryRecorder(
                 .accept(new Header(dataset, options.seed(), options.timeout().toMillis(), warmUpEndMs, urlsByNode));
         QueryGenerator generator = new QueryGenerator(dataset);
         try (ScheduledExecutorService sampler = Executors.newScheduledThreadPool(
-                urlsByNode.size(), Thread.ofVirtual().factory())) {
+                urlsByNode.size(), Thread.ofPlatform().daemon().factory())) {
             urlsByNode.forEach((node, url) -> {
                 var _ = sampler.scheduleWithFixedDelay(
                         () -> recordSample(node, url), 0, SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);

@@ -7,6 +7,7 @@ import dev.zaffre.bench.history.ChangeTrace;
 import dev.zaffre.bench.history.Event;
 import dev.zaffre.bench.history.HistoryClock;
 import dev.zaffre.bench.load.RecordingClient;
+import dev.zaffre.common.BlockingTasks;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -16,7 +17,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -35,7 +35,7 @@ public final class ChangeLoad {
     private final SplittableRandom clientSeeds;
     private final List<TableWorkload> workloads;
     private final Set<String> existingTables = ConcurrentHashMap.newKeySet();
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService executor = BlockingTasks.createExecutor("change");
     private final List<Future<?>> clients = new ArrayList<>();
 
     private volatile boolean isStopped;

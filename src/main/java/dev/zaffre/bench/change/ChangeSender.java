@@ -10,6 +10,7 @@ import dev.zaffre.bench.history.ChangeTrace.Attempt;
 import dev.zaffre.bench.history.HistoryClock;
 import dev.zaffre.bench.history.Interval;
 import dev.zaffre.bench.history.Request.Failure;
+import dev.zaffre.common.BlockingTasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ public record ChangeSender(List<TableClient> clients, Path directory, Duration t
             long deadlineMs = HistoryClock.getMillis() + timeout.toMillis();
             List<CompletableFuture<Attempt>> copies = IntStream.range(firstIndex, firstIndex + copyCount)
                     .mapToObj(index -> CompletableFuture.supplyAsync(
-                            () -> sendAttempt(request, fileDirectory, index), Thread::startVirtualThread))
+                            () -> sendAttempt(request, fileDirectory, index), BlockingTasks::start))
                     .toList();
             List<Attempt> attempts =
                     new ArrayList<>(copies.stream().map(CompletableFuture::join).toList());

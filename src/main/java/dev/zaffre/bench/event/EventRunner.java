@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.bench.event.EventLog.Entry;
 import dev.zaffre.bench.history.HistoryClock;
 import dev.zaffre.bench.history.Interval;
+import dev.zaffre.common.BlockingTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ public record EventRunner(EventSchedule schedule, Map<EventKind, Action> actions
     public CompletableFuture<EventLog> startEvents() {
         long startMs = HistoryClock.getMillis();
         List<CompletableFuture<List<Entry>>> runs = Stream.of(EventKind.values())
-                .map(kind -> CompletableFuture.supplyAsync(() -> runEvents(kind, startMs), Thread::startVirtualThread))
+                .map(kind -> CompletableFuture.supplyAsync(() -> runEvents(kind, startMs), BlockingTasks::start))
                 .toList();
         return CompletableFuture.allOf(runs.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> new EventLog(

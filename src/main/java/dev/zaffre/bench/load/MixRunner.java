@@ -5,6 +5,7 @@ import dev.zaffre.bench.workload.QueryGenerator;
 import dev.zaffre.bench.workload.QueryKind;
 import dev.zaffre.bench.workload.WorkloadQuery;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.BlockingTasks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Runs the clients of a mix, each on a virtual thread. The run's clock starts at construction.
+ * Runs the clients of a mix, each on its own thread. The run's clock starts at construction.
  *
  * @param <R> what a client observed of one query
  */
@@ -245,7 +246,7 @@ public final class MixRunner<R> {
 
     private void startThread(Task task) {
         threads.register();
-        Thread.startVirtualThread(() -> {
+        BlockingTasks.start(() -> {
             try {
                 task.run();
             } catch (InterruptedException _) {

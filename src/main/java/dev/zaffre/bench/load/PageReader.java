@@ -6,6 +6,7 @@ import dev.zaffre.client.FetchRequest;
 import dev.zaffre.client.Page;
 import dev.zaffre.client.PageDecoder;
 import dev.zaffre.client.Query;
+import dev.zaffre.common.BlockingTasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -40,7 +41,7 @@ final class PageReader {
         this.plan = plan;
         this.digestMode = digestMode;
         this.deadline = deadline;
-        this.executor = plan.parallelism() == 1 ? Runnable::run : Thread::startVirtualThread;
+        this.executor = plan.parallelism() == 1 ? Runnable::run : BlockingTasks::start;
     }
 
     /** Reads the next page, or returns false if the deadline passes first. */

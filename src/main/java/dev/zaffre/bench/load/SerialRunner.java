@@ -3,12 +3,12 @@ package dev.zaffre.bench.load;
 import dev.zaffre.bench.load.ReadPlan.Ending;
 import dev.zaffre.bench.workload.WorkloadQuery;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.BlockingTasks;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs queries one at a time; a query that takes longer than {@code timeout} has failed. */
@@ -41,7 +41,7 @@ public record SerialRunner(ZaffreClient client, Duration timeout) {
     public List<QueryRecord> runSql(String className, String sql, int copyCount) throws InterruptedException {
         Callable<QueryRecord> copy = () ->
                 run(new Submission(className, className, sql, null), ReadPlan.FAST_EXPORT.withEnding(Ending.LAST_ROW));
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService executor = BlockingTasks.createExecutor("query")) {
             return executor.invokeAll(Collections.nCopies(copyCount, copy)).stream()
                     .map(Future::resultNow)
                     .toList();

@@ -3,6 +3,7 @@ package dev.zaffre.bench.report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
+import dev.zaffre.common.BlockingTasks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -13,7 +14,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -30,7 +30,7 @@ public record MetricsSnapshot(long nanos, Map<String, Map<String, Double>> count
         long nanos = System.nanoTime();
         Map<String, Map<String, Double>> countersByNode = new ConcurrentHashMap<>();
         Queue<String> failures = new ConcurrentLinkedQueue<>();
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService executor = BlockingTasks.createExecutor("metrics")) {
             urlsByNode.forEach((nodeId, url) -> executor.execute(() -> {
                 try {
                     countersByNode.put(nodeId, parseCounters(fetchText(url)));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ResultReader;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,7 +32,7 @@ final class ProgressLine implements AutoCloseable {
     }
 
     void start() {
-        Thread.startVirtualThread(this::pollStatus);
+        BlockingTasks.start(this::pollStatus);
     }
 
     @Override
