@@ -20,6 +20,9 @@ public interface ResultWriter {
     @Nullable
     CompletableFuture<?> getBlocker();
 
+    /** Returns the number of rows that have been appended since the last reset. */
+    long getAppendedRowCount();
+
     /** Returns whether a fetch is waiting for rows that the spool does not have yet. */
     boolean isAwaited();
 

@@ -41,6 +41,10 @@ final class SegmentLog {
         return rowCount;
     }
 
+    long getAppendedRowCount() {
+        return appendedRowCount;
+    }
+
     long getAppendedBytes() {
         return appendedBytes;
     }

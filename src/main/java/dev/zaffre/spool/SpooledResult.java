@@ -66,6 +66,11 @@ public final class SpooledResult implements ResultWriter {
     }
 
     @Override
+    public long getAppendedRowCount() {
+        return lock.read(state.log::getAppendedRowCount);
+    }
+
+    @Override
     public boolean isAwaited() {
         return lock.read(() -> state.findNearestFetch() != null);
     }

@@ -3,6 +3,8 @@ package dev.zaffre.coordinator.execution;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.ResultSources;
@@ -38,6 +40,7 @@ final class SpoolTarget implements ResultTarget {
     private volatile boolean complete;
     private volatile boolean expectsPrefix;
     private volatile boolean hasPrefix;
+    private volatile long prefixRowCount;
 
     SpoolTarget(QueryPlan plan, ResultWriter writer, MemoryShortage memoryShortage) {
         this.memoryShortage = memoryShortage;
@@ -68,6 +71,7 @@ final class SpoolTarget implements ResultTarget {
             completeSplitsByFragment.clear();
             hasRows = false;
             hasPrefix = false;
+            prefixRowCount = 0;
         } else {
             ledger.beginResume();
         }
@@ -101,6 +105,7 @@ final class SpoolTarget implements ResultTarget {
 
     private final class Sink implements FrameSink {
         private final MemoryContext memory;
+        private final RowHasher hasher = new RowHasher();
         private long lastWriteNanos = System.nanoTime();
 
         Sink(MemoryContext memory) {
@@ -123,17 +128,15 @@ final class SpoolTarget implements ResultTarget {
             if (newCount == 0) {
                 ledger.recordDropped(sequence, repeatedCount, tag.rowHash());
             } else if (endRow - startRow == tag.rowCount()) {
-                ledger.recordSpooled(sequence, newCount, tag.rowHash());
                 append(frame);
+                ledger.recordSpooled(sequence, newCount, tag.rowHash());
             } else {
                 try (MemoryContext scratch = memory.createChild()) {
                     Batch batch = new BatchDecoder(plan.getRoot().root().getOutputTypes(), scratch).decode(frame);
-                    long repeatedHash = new RowHasher().sumHashes(batch.slice(0, repeatedCount));
-                    ledger.recordDropped(sequence, repeatedCount, repeatedHash);
-                    ledger.recordSpooled(sequence, newCount, tag.rowHash() - repeatedHash);
-                    if (startRow < endRow) {
-                        append(new BatchEncoder(scratch).encode(batch.slice(startRow, endRow - startRow)));
-                    }
+                    ledger.recordDropped(sequence, repeatedCount, hasher.sumHashes(batch.slice(0, repeatedCount)));
+                    recordRows(sequence, batch.slice(repeatedCount, startRow - repeatedCount));
+                    appendRows(sequence, batch.slice(startRow, endRow - startRow), new BatchEncoder(scratch));
+                    recordRows(sequence, batch.slice(endRow, tag.rowCount() - endRow));
                 }
             }
             if (sequences.completesSplit(tag) && ledger.countRowsToDrop(sequence) == 0) {
@@ -150,7 +153,17 @@ final class SpoolTarget implements ResultTarget {
             if (ledger.getRowCount() < sequences.getEndOffset() || !sequences.areIndependent()) {
                 ledger.checkAllDropped();
             }
-            if (expectsPrefix && !hasPrefix) {
+            long expectedCount = prefixRowCount
+                    + Math.clamp(ledger.getRowCount(), sequences.getStartOffset(), sequences.getEndOffset())
+                    - sequences.getStartOffset();
+            long appendedCount = writer.getAppendedRowCount();
+            if (appendedCount != expectedCount) {
+                // The counts also differ for a result that has failed, which keeps its own error.
+                writer.fail(new ZaffreException(
+                        ErrorCode.INTERNAL_ERROR,
+                        "The spool received %d rows instead of %d".formatted(appendedCount, expectedCount)));
+            } else if (expectsPrefix && !hasPrefix) {
+                prefixRowCount = expectedCount;
                 ledger.clear();
                 hasPrefix = true;
                 return;
@@ -174,6 +187,24 @@ final class SpoolTarget implements ResultTarget {
                     && System.nanoTime() - lastWriteNanos > IDLE_TIME.toNanos()
                     && !writer.isAwaited()
                     && (sequences.hasRepeatableOrder() || writer.tryReset());
+        }
+
+        /** Encoding can fail for lack of memory, so each frame enters the ledger only after the spool has it. */
+        private void appendRows(int sequence, Batch rows, BatchEncoder encoder) {
+            int rowCount = rows.rowCount();
+            if (rowCount > 1 && BatchEncoder.getMaxEncodedSize(rows) > FRAME_SIZE) {
+                appendRows(sequence, rows.slice(0, rowCount / 2), encoder);
+                appendRows(sequence, rows.slice(rowCount / 2, rowCount - rowCount / 2), encoder);
+            } else if (rowCount > 0) {
+                append(encoder.encode(rows));
+                recordRows(sequence, rows);
+            }
+        }
+
+        private void recordRows(int sequence, Batch rows) {
+            if (rows.rowCount() > 0) {
+                ledger.recordSpooled(sequence, rows.rowCount(), hasher.sumHashes(rows));
+            }
         }
 
         private void append(Buffer frame) {

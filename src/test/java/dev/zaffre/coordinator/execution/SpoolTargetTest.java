@@ -25,6 +25,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.testing.OperatorHarness;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -93,6 +94,44 @@ class SpoolTargetTest {
         writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 1L, 3L, 4L), false);
         sink.finish(SplitCoverage.NONE);
         assertThat(writer.values).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Example
+    void aResumedResultIsExactWhicheverAllocationFails() {
+        int rowCount = 20_000;
+        int failureCount = 0;
+        for (long memoryLimit = 16 << 10; memoryLimit < 2 << 20; memoryLimit += 16 << 10) {
+            writer = new RecordingWriter();
+            SpoolTarget target = new SpoolTarget(createPlan(true), writer, new MemoryShortage());
+            writeFrame(openSink(target), Batch.NO_SOURCE, listValues(0, 10), false);
+            writer.hasDelivered = true;
+            target.prepareRetry();
+            try (OperatorHarness small =
+                    new OperatorHarness(64, memoryLimit, Path.of(System.getProperty("java.io.tmpdir")))) {
+                FrameSink sink = target.openSink(new OperatorContext(small.getFragment()));
+                writeFrame(sink, Batch.NO_SOURCE, listValues(0, rowCount), false);
+            } catch (ZaffreException _) {
+                failureCount++;
+            }
+            target.prepareRetry();
+            FrameSink sink = openSink(target);
+            writeFrame(sink, Batch.NO_SOURCE, listValues(0, rowCount), false);
+            sink.finish(SplitCoverage.NONE);
+
+            assertThat(writer.values.size()).as("memoryLimit %d", memoryLimit).isEqualTo(rowCount);
+            assertThat(writer.values).isEqualTo(listValues(0, rowCount));
+        }
+        assertThat(failureCount).isPositive();
+    }
+
+    @Example
+    void aSpoolWithFewerRowsThanTheLedgerFailsTheQuery() {
+        FrameSink sink = openSink(new SpoolTarget(createPlan(true), writer, new MemoryShortage()));
+        writeFrame(sink, Batch.NO_SOURCE, List.of(1L, 2L), false);
+        writer.values.removeLast();
+
+        assertThatThrownBy(() -> sink.finish(SplitCoverage.NONE)).hasMessageContaining("1 rows instead of 2");
+        assertThat(writer.finished).isFalse();
     }
 
     @Example
@@ -226,6 +265,11 @@ class SpoolTargetTest {
         @Override
         public CompletableFuture<?> getBlocker() {
             return null;
+        }
+
+        @Override
+        public long getAppendedRowCount() {
+            return values.size();
         }
 
         @Override
