@@ -20,12 +20,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
- * Loads and compiles the engine before a node joins its cluster, by running queries on a private cluster inside this
+ * Loads and compiles the engine before a node takes query work, by running queries on a private cluster inside this
  * process. The node's own caches and metrics stay untouched.
  */
 final class JitWarmUp {
@@ -62,9 +63,8 @@ final class JitWarmUp {
 
     /** Runs while {@code shouldContinue} accepts the number of queries that have succeeded. */
     static void runWhile(Path directory, IntPredicate shouldContinue) throws IOException, InterruptedException {
-        // The private nodes would log as if they were this one.
         PrintStream log = System.err;
-        System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+        System.setErr(createFilteredLog(log));
         try {
             Directories.deleteTree(directory);
             runCluster(directory, shouldContinue);
@@ -72,6 +72,24 @@ final class JitWarmUp {
             System.setErr(log);
             Directories.deleteTree(directory);
         }
+    }
+
+    /** Drops the output of this thread and its descendants: the private nodes would log as if they were the real one. */
+    private static PrintStream createFilteredLog(PrintStream log) {
+        InheritableThreadLocal<OutputStream> destination = new InheritableThreadLocal<>();
+        destination.set(OutputStream.nullOutputStream());
+        OutputStream filter = new OutputStream() {
+            @Override
+            public void write(int value) throws IOException {
+                write(new byte[] {(byte) value});
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                Objects.requireNonNullElse(destination.get(), log).write(bytes, offset, length);
+            }
+        };
+        return new PrintStream(filter, true, log.charset());
     }
 
     private static void runCluster(Path directory, IntPredicate shouldContinue)

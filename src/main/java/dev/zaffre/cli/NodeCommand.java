@@ -70,7 +70,13 @@ abstract class NodeCommand implements Callable<Integer> {
     @Mixin
     SettingsOption settings;
 
-    abstract Node startNode(NodeOptions options) throws IOException, InterruptedException;
+    final CompletableFuture<Void> jitWarmUp = new CompletableFuture<>();
+
+    abstract Node startNode(NodeOptions options) throws IOException;
+
+    Duration getWarmUpDuration(NodeOptions options) {
+        return options.configuration().get(NodeSettings.WARM_UP);
+    }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -104,6 +110,8 @@ abstract class NodeCommand implements Callable<Integer> {
         for (NodeOptions nodeOptions : listNodes(options)) {
             drains.add(runNode(nodeOptions));
         }
+        warmUp(options);
+        jitWarmUp.complete(null);
         drains.forEach(CompletableFuture::join);
     }
 
@@ -113,7 +121,7 @@ abstract class NodeCommand implements Callable<Integer> {
     }
 
     /** Starts a node, and returns a future that completes when it is drained. */
-    private CompletableFuture<?> runNode(NodeOptions options) throws IOException, InterruptedException {
+    private CompletableFuture<?> runNode(NodeOptions options) throws IOException {
         Node node = startNode(options);
         Runtime.getRuntime()
                 .addShutdownHook(
@@ -137,8 +145,8 @@ abstract class NodeCommand implements Callable<Integer> {
     }
 
     /** The warm-up writes files, and a node whose disk is full can serve without it. */
-    private static void warmUp(NodeOptions options) throws InterruptedException {
-        Duration duration = options.configuration().get(NodeSettings.WARM_UP);
+    private void warmUp(NodeOptions options) throws InterruptedException {
+        Duration duration = getWarmUpDuration(options);
         Path warmUpDirectory = options.directory().resolve("warm-up");
         try {
             if (duration.isPositive()) {
@@ -164,10 +172,9 @@ abstract class NodeCommand implements Callable<Integer> {
         int flightPort = 8490;
 
         @Override
-        Node startNode(NodeOptions options) throws IOException, InterruptedException {
+        Node startNode(NodeOptions options) {
             Arguments.requireRange("--flight-port", flightPort, 0, Arguments.LAST_PORT);
-            warmUp(options);
-            return new Coordinator(options, flightPort);
+            return new Coordinator(options, flightPort, jitWarmUp);
         }
     }
 
@@ -204,12 +211,11 @@ abstract class NodeCommand implements Callable<Integer> {
         }
 
         @Override
-        Node startNode(NodeOptions options) throws IOException, InterruptedException {
+        Node startNode(NodeOptions options) {
             if (coordinators.isEmpty()) {
                 throw Arguments.createError("A worker requires --coordinators");
             }
-            warmUp(options);
-            return new Worker(options);
+            return new Worker(options, jitWarmUp);
         }
     }
 
@@ -230,6 +236,11 @@ abstract class NodeCommand implements Callable<Integer> {
                 paramLabel = "I/N",
                 description = "This node's index in lookup.endpoints, and their count.")
         Shard shard = Shard.WHOLE;
+
+        @Override
+        Duration getWarmUpDuration(NodeOptions options) {
+            return Duration.ZERO;
+        }
 
         @Override
         Node startNode(NodeOptions options) throws IOException {

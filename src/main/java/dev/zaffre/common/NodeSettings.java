@@ -21,7 +21,7 @@ public final class NodeSettings {
                     .getTotalMemorySize());
     public static final Setting<Duration> WARM_UP = new Setting<>(
             "node.warm_up",
-            "How long a coordinator or worker runs synthetic queries before it joins, after several seconds of setup. "
+            "How long a coordinator or worker runs synthetic queries before it is ready, after several seconds of setup. "
                     + "Default: 20s divided by its cores, and at least 5s; 0 if it shares a machine and has fewer than 4 cores.",
             Units::parseDuration,
             configuration -> Duration.ofSeconds(

@@ -43,10 +43,16 @@ public final class Coordinator implements Node {
     private final HttpServer httpServer;
     private final PlannerWarmUp warmUp = new PlannerWarmUp();
     private final int minimumWorkerCount;
-    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<Long> jitWarmUpEndNanos;
 
     /** {@code flightPort} is the port of Arrow Flight SQL; 0 picks a free one. */
     public Coordinator(NodeOptions options, int flightPort) {
+        this(options, flightPort, CompletableFuture.completedFuture(null));
+    }
+
+    /** Until {@code jitWarmUp} completes, the coordinator votes and accepts table changes, but is not ready. */
+    public Coordinator(NodeOptions options, int flightPort, CompletableFuture<?> jitWarmUp) {
+        jitWarmUpEndNanos = jitWarmUp.thenApply(_ -> System.nanoTime());
         Configuration configuration = options.configuration();
         Authenticator authenticator = new Authenticator(options);
         Metrics metrics = new Metrics();
@@ -117,11 +123,15 @@ public final class Coordinator implements Node {
     }
 
     private boolean isReady() {
-        boolean isComplete = membership.listWorkers().size() >= minimumWorkerCount && lookups.isReady();
-        return warmUp.isLoaded()
+        long warmWorkerCount = membership.listWorkers().stream()
+                .filter(worker -> !worker.isWarmingUp())
+                .count();
+        boolean isComplete = warmWorkerCount >= minimumWorkerCount && lookups.isReady();
+        return jitWarmUpEndNanos.isDone()
+                && warmUp.isLoaded()
                 && !registry.isShuttingDown()
                 && !peers.mayOnlyPeersHaveWorkers()
                 && storage.hasLease()
-                && (isComplete || System.nanoTime() - startNanos > STARTUP_GRACE_NANOS);
+                && (isComplete || System.nanoTime() - jitWarmUpEndNanos.join() > STARTUP_GRACE_NANOS);
     }
 }

@@ -17,6 +17,7 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.Ignorable;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.time.Duration;
 import java.util.List;
@@ -82,7 +83,11 @@ public final class ControlMessages {
 
     private ControlMessages() {}
 
-    public record Join(NodeAddress address, int threadCount, long memoryLimit) {}
+    public record Join(
+            NodeAddress address,
+            int threadCount,
+            long memoryLimit,
+            @Ignorable boolean warmingUp) {}
 
     /**
      * Shows that the worker is alive.
@@ -90,14 +95,22 @@ public final class ControlMessages {
      * @param memoryPressure asks for as few tasks as possible
      * @param stopping asks for no work that another worker could do
      * @param scanLatencyNanos the moving mean of the time that its scans of interactive queries in a tree take
+     * @param warmingUp asks for no query work that another worker could do
      */
     public record Heartbeat(
-            boolean memoryPressure, boolean stopping, long taskCount, long memoryBytes, long scanLatencyNanos) {
-        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, 0);
+            boolean memoryPressure,
+            boolean stopping,
+            long taskCount,
+            long memoryBytes,
+            long scanLatencyNanos,
+            @Ignorable boolean warmingUp) {
+        public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, 0, false);
 
         /** Returns whether the coordinator would place work differently than after {@code previous}. */
         public boolean changesPlacement(Heartbeat previous) {
-            return memoryPressure != previous.memoryPressure || stopping != previous.stopping;
+            return memoryPressure != previous.memoryPressure
+                    || stopping != previous.stopping
+                    || warmingUp != previous.warmingUp;
         }
     }
 

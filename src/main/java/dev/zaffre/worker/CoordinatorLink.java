@@ -27,7 +27,7 @@ final class CoordinatorLink {
     private final WorkerStorage storage;
     private final AttemptRegistry attempts;
     private final Supplier<Heartbeat> heartbeats;
-    private final Join join;
+    private final Supplier<Join> join;
     private final Duration interval;
     private final Duration leaseTimeout;
     private volatile @Nullable Connection joinedConnection;
@@ -39,7 +39,7 @@ final class CoordinatorLink {
             WorkerStorage storage,
             AttemptRegistry attempts,
             Supplier<Heartbeat> heartbeats,
-            Join join,
+            Supplier<Join> join,
             Configuration configuration) {
         this.address = address;
         this.transport = transport;
@@ -64,7 +64,7 @@ final class CoordinatorLink {
         // The coordinator learns which files the worker holds before it may send work.
         var _ = storage.connect(connection)
                 .thenRun(() -> attempts.addCoordinator(connection))
-                .thenCompose(_ -> connection.call(ControlMessages.JOIN, join, leaseTimeout))
+                .thenCompose(_ -> connection.call(ControlMessages.JOIN, join.get(), leaseTimeout))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         connection.close(ZaffreException.from(failure).getMessage());

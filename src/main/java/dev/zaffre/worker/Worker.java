@@ -35,6 +35,11 @@ public final class Worker implements Node {
     private final HttpServer httpServer;
 
     public Worker(NodeOptions options) {
+        this(options, CompletableFuture.completedFuture(null));
+    }
+
+    /** Until {@code jitWarmUp} completes, the worker stores files and votes, but is not ready and is avoided by queries. */
+    public Worker(NodeOptions options, CompletableFuture<?> jitWarmUp) {
         Configuration configuration = options.configuration();
         Metrics metrics = new Metrics();
         transport = new Transport(options, metrics);
@@ -65,8 +70,10 @@ public final class Worker implements Node {
                 shutdown.isStopping(),
                 host.getMemoryArbiter().getTaskCount(),
                 queryPool.getUsedBytes(),
-                scanTimer.getLatencyNanos());
-        Join join = new Join(transport.getAddress(), threadCount, queryPool.getLimit());
+                scanTimer.getLatencyNanos(),
+                !jitWarmUp.isDone());
+        Supplier<Join> join =
+                () -> new Join(transport.getAddress(), threadCount, queryPool.getLimit(), !jitWarmUp.isDone());
         WorkerStorage storage = services.storage();
         List<CoordinatorLink> links = options.coordinators().stream()
                 .map(address ->
@@ -75,7 +82,8 @@ public final class Worker implements Node {
         httpServer = new HttpServer(
                 options,
                 metrics,
-                () -> !shutdown.isStopping()
+                () -> jitWarmUp.isDone()
+                        && !shutdown.isStopping()
                         && storage.whenCaughtUp().isDone()
                         && links.stream().anyMatch(CoordinatorLink::isJoined));
         services.images().loadActiveImages(options.coordinators()).join();

@@ -53,7 +53,7 @@ class HeartbeatSenderTest {
     @Test
     void aStoppingWorkerReportsInTheNextInterval() {
         countInterval(Duration.ZERO);
-        current.set(new Heartbeat(false, true, 0, 0, 0));
+        current.set(new Heartbeat(false, true, 0, 0, 0, false));
         countInterval(Duration.ZERO);
 
         assertThat(received).extracting(Heartbeat::stopping).containsExactly(false, true);

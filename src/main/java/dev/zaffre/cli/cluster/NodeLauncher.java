@@ -90,6 +90,10 @@ record NodeLauncher(ClusterState cluster, int minimumWorkerCount) {
             settings.put(LookupSettings.ENDPOINTS.key(), joinRpcAddresses(Role.LOOKUP_SIMULATOR));
         }
         settings.putAll(cluster.options().settings());
+        // The default depends on the machine's core count, which ActiveProcessorCount hides from the node.
+        settings.putIfAbsent(
+                NodeSettings.WARM_UP.key(),
+                new Configuration(settings).get(NodeSettings.WARM_UP).toSeconds() + "s");
         return settings;
     }
 

@@ -33,12 +33,14 @@ public final class WorkerSession {
     private long silentNanos;
     private long recentDelayNanos;
     private volatile boolean suspect;
+    private volatile boolean warmingUp;
     private volatile Heartbeat heartbeat = Heartbeat.IDLE;
 
     public WorkerSession(Connection connection, Join join, Predicate<String> isDrained) {
         this.isDrained = isDrained;
         this.connection = connection;
         this.join = join;
+        warmingUp = join.warmingUp();
     }
 
     public String getId() {
@@ -65,6 +67,10 @@ public final class WorkerSession {
     /** Returns whether the worker should get work that another could do. */
     public boolean isHealthy() {
         return getState() == WorkerSummary.State.ACTIVE;
+    }
+
+    public boolean isWarmingUp() {
+        return warmingUp;
     }
 
     public WorkerSummary createSummary() {
@@ -126,6 +132,7 @@ public final class WorkerSession {
     /** {@code skippedTime} is how long the worker may now omit heartbeats. It does not count as silence. */
     void recordHeartbeat(Heartbeat latest, Duration skippedTime) {
         heartbeat = latest;
+        warmingUp = latest.warmingUp();
         skippedNanos = skippedTime.toNanos();
     }
 
@@ -149,7 +156,10 @@ public final class WorkerSession {
         if (heartbeat.stopping()) {
             return WorkerSummary.State.STOPPING;
         }
-        return isDrained.test(getId()) ? WorkerSummary.State.DRAINED : WorkerSummary.State.ACTIVE;
+        if (isDrained.test(getId())) {
+            return WorkerSummary.State.DRAINED;
+        }
+        return warmingUp ? WorkerSummary.State.WARMING_UP : WorkerSummary.State.ACTIVE;
     }
 
     /** A worker that is cut off from the others has a broken link to each of them, and they have one each. */

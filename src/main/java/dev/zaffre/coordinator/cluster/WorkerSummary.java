@@ -10,6 +10,8 @@ public record WorkerSummary(
         SUSPECT,
         DRAINED,
         /** Finishing its tasks after SIGTERM. */
-        STOPPING
+        STOPPING,
+        /** Running the synthetic queries of {@code node.warm_up}. */
+        WARMING_UP
     }
 }

@@ -386,7 +386,7 @@ components:
             properties:
               id: {type: string}
               address: {type: string}
-              state: {type: string, enum: [ACTIVE, SUSPECT, DRAINED, STOPPING]}
+              state: {type: string, enum: [ACTIVE, SUSPECT, DRAINED, STOPPING, WARMING_UP]}
               thread_count: {type: integer}
               task_count: {type: integer, format: int64}
               memory_bytes: {type: integer, format: int64, description: Held for the queries of all coordinators.}

@@ -20,7 +20,7 @@ class WorkerSessionTest {
     private final List<WorkerSession> workers = transports.stream()
             .map(transport -> new WorkerSession(
                     transport.connect(transport.getAddress()),
-                    new Join(transport.getAddress(), 1, 1 << 30),
+                    new Join(transport.getAddress(), 1, 1 << 30, false),
                     _ -> false))
             .toList();
 

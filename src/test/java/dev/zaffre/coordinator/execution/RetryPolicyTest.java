@@ -118,7 +118,7 @@ class RetryPolicyTest {
     }
 
     private static WorkerSession createSession(Transport transport) {
-        Join join = new Join(transport.getAddress(), 1, 1 << 30);
+        Join join = new Join(transport.getAddress(), 1, 1 << 30, false);
         return new WorkerSession(transport.connect(transport.getAddress()), join, _ -> false);
     }
 }
