@@ -75,6 +75,7 @@ final class JitWarmUp {
     }
 
     /** Drops the output of this thread and its descendants: the private nodes would log as if they were the real one. */
+    @SuppressWarnings("ThreadLocalUsage") // The variable must end with the warm-up.
     private static PrintStream createFilteredLog(PrintStream log) {
         InheritableThreadLocal<OutputStream> destination = new InheritableThreadLocal<>();
         destination.set(OutputStream.nullOutputStream());
