@@ -26,9 +26,13 @@ def read_rows(url, sql, parameters, page_size):
     try:
         page = {"next_offset": 0, "end_of_results": False}
         while not page["end_of_results"]:
-            page = send_request("GET", f"{query_url}/rows?offset={page['next_offset']}&limit={page_size}")
+            offset = page["next_offset"]
+            page = send_request("GET", f"{query_url}/rows?offset={offset}&limit={page_size}")
             # A page that is not complete yet has no rows, and keeps the offset.
-            yield from page.get("rows", [])
+            rows = page.get("rows", [])
+            if offset + len(rows) != page["next_offset"]:
+                raise RuntimeError(f"The page from offset {offset} to {page['next_offset']} has {len(rows)} rows")
+            yield from rows
     finally:
         send_request("DELETE", query_url)
 

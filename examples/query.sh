@@ -22,6 +22,12 @@ until grep -qi '^Zaffre-End-Of-Results: true' "$header_file"; do
         { echo "$page" >&2; exit 1; }
     # A page that is not complete yet has the status 202 and no row count.
     if row_count="$(grep -ioP '^Zaffre-Row-Count: \K\d+' "$header_file")"; then
+        # Line breaks within quotes end no row. The first page also has a line of column names.
+        line_count="$(printf '%s' "$page" | sed --null-data 's/"[^"]*"//g' | wc --lines)"
+        if ((line_count != row_count + (offset == 0))); then
+            echo "The page at offset $offset has $line_count lines for $row_count rows" >&2
+            exit 1
+        fi
         printf '%s' "${page%.}"
         offset=$((offset + row_count))
     fi

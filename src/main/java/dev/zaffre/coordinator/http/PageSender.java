@@ -6,9 +6,11 @@ import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Starts each page on threads of its own size class, so that a small page never queues behind a large one. */
 final class PageSender implements AutoCloseable {
@@ -43,6 +45,9 @@ final class PageSender implements AutoCloseable {
             Function<Page, PageEncoder> encoders,
             HttpResponse response,
             Channel channel) {
+        Supplier<ChunkSource> bodies = () -> new PageBody(query, page, encoders.apply(page));
+        // HTTP/1.0 has no chunks, so only a length tells the end of a body from a broken connection.
+        boolean needsLength = response.protocolVersion().equals(HttpVersion.HTTP_1_0);
         long valueCount = page.rowCount() * query.getColumns().size();
         if (valueCount > MAX_SMALL_VALUE_COUNT) {
             Function<ChunkSource, CompletableFuture<?>> sender = body -> {
@@ -53,19 +58,26 @@ final class PageSender implements AutoCloseable {
                 stream.scheduleStep();
                 return stream.whenEnded();
             };
-            PagePrefetcher.Request request = new PagePrefetcher.Request(query, page, format, encoders, sender);
-            // Arrow is encoded about as fast as a socket copies it, and a prefetched page has left the CPU's cache.
-            if (format.contains(ArrowPageEncoder.CONTENT_TYPE)) {
-                var _ = sender.apply(request.createBody());
+            if (needsLength) {
+                var _ = sender.apply(new MeasuredBody(bodies));
+            } else if (format.contains(ArrowPageEncoder.CONTENT_TYPE)) {
+                // Arrow is encoded about as fast as a socket copies it, and a prefetched page has left the CPU's cache.
+                var _ = sender.apply(bodies.get());
             } else {
-                prefetcher.sendPage(request);
+                prefetcher.sendPage(new PagePrefetcher.Request(query, page, format, encoders, sender));
             }
             return;
         }
         Executor executor =
                 (page.inMemory() ? smallPageExecutor : diskPageExecutor).bindOwner(query.getResourceOwner(), 1);
         PageStream stream = new PageStream(
-                query, page, new PageBody(query, page, encoders.apply(page)), response, channel, executor, windows);
+                query,
+                page,
+                needsLength ? new MeasuredBody(bodies) : bodies.get(),
+                response,
+                channel,
+                executor,
+                windows);
         if (valueCount <= MAX_INLINE_VALUE_COUNT && page.inMemory()) {
             stream.runStep();
         } else {

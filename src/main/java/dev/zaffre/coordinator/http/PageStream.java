@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +29,12 @@ final class PageStream {
     private static final long STEP_NANOS = 2_000_000;
     private static final int MAX_UNSENT_CHUNK_COUNT = 4;
     static final int CHUNK_CAPACITY = 512 << 10;
-    private static final int SMALL_CHUNK_CAPACITY = 128 << 10;
+    static final int SMALL_CHUNK_CAPACITY = 128 << 10;
     /** The unsent chunks, and a cursor's block and decoded rows. */
     private static final long WINDOW_BYTES = (MAX_UNSENT_CHUNK_COUNT + 2L) * CHUNK_CAPACITY;
 
     private final Query query;
+    private final Page page;
     private final ChunkSource body;
     private final HttpResponse response;
     private final Channel channel;
@@ -68,10 +68,7 @@ final class PageStream {
         this.response = response;
         this.channel = channel;
         this.executor = executor;
-        response.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, body.getContentType())
-                .set("Zaffre-Row-Count", page.rowCount())
-                .set("Zaffre-End-Of-Results", page.endOfResults());
+        this.page = page;
     }
 
     /** Returns a future that completes when the socket has taken the whole page, or the stream has failed. */
@@ -89,6 +86,9 @@ final class PageStream {
         try {
             while (sendChunk()) {
                 if (System.nanoTime() - endNanos > 0 || channel.eventLoop().inEventLoop()) {
+                    if (window == null) {
+                        body.trimMemory();
+                    }
                     scheduleStep();
                     return;
                 }
@@ -104,6 +104,10 @@ final class PageStream {
         if (!channel.isActive()) {
             releaseResources();
             return false;
+        }
+        if (body instanceof MeasuredBody measured && measured.measureChunk()) {
+            query.recordActivity();
+            return true;
         }
         ByteBuf chunk = body.readChunk(window == null ? SMALL_CHUNK_CAPACITY : CHUNK_CAPACITY);
         query.recordActivity();
@@ -162,12 +166,19 @@ final class PageStream {
 
     private void startResponse(ByteBuf firstChunk) {
         isResponseStarted = true;
-        if (body.isFinished()) {
+        // The length comes first, so that a response that is cut within the page's headers lacks an announced body.
+        if (body instanceof MeasuredBody measured) {
+            HttpUtil.setContentLength(response, firstChunk.readableBytes() + measured.getUnsentByteCount());
+        } else if (body.isFinished()) {
             HttpUtil.setContentLength(response, firstChunk.readableBytes());
         } else {
-            // HTTP/1.0 has no chunks: there, the server closes the connection after the body.
-            HttpUtil.setTransferEncodingChunked(
-                    response, !response.protocolVersion().equals(HttpVersion.HTTP_1_0));
+            HttpUtil.setTransferEncodingChunked(response, true);
+        }
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, body.getContentType())
+                .set("Zaffre-Row-Count", page.rowCount())
+                .set("Zaffre-End-Of-Results", page.endOfResults());
+        if (!body.isFinished()) {
             query.addFailureListener(failureListener);
         }
         channel.write(response);

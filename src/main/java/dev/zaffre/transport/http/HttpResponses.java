@@ -27,9 +27,10 @@ public final class HttpResponses {
     public static FullHttpResponse createResponse(HttpResponseStatus status, CharSequence contentType, byte[] body) {
         FullHttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        // The length comes first, so that a response that is cut within its headers lacks an announced body.
         response.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType);
         return response;
     }
 
