@@ -13,4 +13,9 @@ import java.util.List;
  * @param contextTypes the type to which the binder converts each parameter that has no type of its own
  */
 public record StatementDescription(
-        List<Column> columns, List<ParameterType> parameterTypes, List<ContextType> contextTypes) {}
+        List<Column> columns, List<ParameterType> parameterTypes, List<ContextType> contextTypes) {
+    /** A parameter that the statement does not use is text. */
+    public ContextType getContextType(int index) {
+        return index < contextTypes.size() ? contextTypes.get(index) : ContextType.TEXT;
+    }
+}

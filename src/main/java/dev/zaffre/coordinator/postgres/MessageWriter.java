@@ -98,7 +98,7 @@ final class MessageWriter {
     }
 
     /** Writes NoData if there are no {@code columns}. */
-    void writeRowDescription(List<Column> columns, Formats formats) {
+    void writeRowDescription(List<Column> columns, Formats formats, boolean hasFixedScales) {
         if (columns.isEmpty()) {
             writeSignal(Signal.NO_DATA);
             return;
@@ -114,7 +114,7 @@ final class MessageWriter {
                 buffer.writeInt(0).writeShort(0);
                 buffer.writeInt(type.getOid())
                         .writeShort(type.getSize())
-                        .writeInt(PostgresType.computeModifier(column.type()));
+                        .writeInt(hasFixedScales ? PostgresType.computeModifier(column.type()) : -1);
                 buffer.writeShort(formats.isBinary(index) ? 1 : 0);
             }
         });
@@ -128,15 +128,12 @@ final class MessageWriter {
     /** {@code severity} is ERROR, or FATAL if the connection closes. */
     void writeError(String severity, PostgresException error) {
         String message = UserText.truncateText(String.valueOf(error.getMessage()), MAX_ERROR_LENGTH);
-        writeMessage(
-                'E',
-                () -> List.of(
-                                "S" + severity,
-                                "V" + severity,
-                                "C" + error.getState().getCode(),
-                                "M" + message,
-                                "")
-                        .forEach(this::writeString));
+        writeMessage('E', () -> {
+            List.of("S" + severity, "V" + severity, "C" + error.getState().getCode(), "M" + message)
+                    .forEach(this::writeString);
+            error.getRoutine().ifPresent(routine -> writeString("R" + routine));
+            writeString("");
+        });
         flush();
     }
 

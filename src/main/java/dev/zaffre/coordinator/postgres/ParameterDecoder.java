@@ -6,18 +6,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Ints;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.UserText;
+import dev.zaffre.execution.expression.function.Uuids;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.sql.logical.Scalars;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -28,8 +28,9 @@ final class ParameterDecoder {
     private static final int MAX_NUMERIC_LENGTH = 200;
     private static final int MAX_DATE_TIME_LENGTH = 64;
     private static final String HEX_PREFIX = "\\x";
-    private static final Pattern DATE_TIME = Pattern.compile(
-            "(?<date>\\d{4}-\\d\\d-\\d\\d)(?:[ T](?<time>\\d\\d:[\\d:.]+))? ?(?<offset>Z|[+-]\\d\\d[\\d:]*)?");
+    static final Pattern TIME_WITH_OFFSET = Pattern.compile(
+            "(?i)\\s*+(?<date>\\d{4,7}[-/]\\d\\d?[-/]\\d\\d?|\\d{8})(?<time>(?:T| ++)\\d\\d?:[\\d:.]++)?(?<era> BC)?"
+                    + " *+(?<offset>Z|UTC|GMT|[+-]\\d[\\d:]*+)(?<lastEra> BC)?\\s*+");
 
     private ParameterDecoder() {}
 
@@ -44,8 +45,7 @@ final class ParameterDecoder {
     static boolean dependsOnType(ByteBuffer text) {
         String prefix = UTF_8.decode(text.slice(0, Math.min(text.remaining(), MAX_DATE_TIME_LENGTH)))
                 .toString();
-        Matcher dateTime = DATE_TIME.matcher(prefix);
-        return prefix.startsWith(HEX_PREFIX) || (dateTime.matches() && dateTime.group("offset") != null);
+        return prefix.startsWith(HEX_PREFIX) || TIME_WITH_OFFSET.matcher(prefix).matches();
     }
 
     static Object decodeValue(int index, int oid, boolean isBinary, ByteBuffer bytes) {
@@ -87,6 +87,10 @@ final class ParameterDecoder {
                 yield number.scale() < 0 && number.scale() > -Type.MAX_PRECISION ? number.setScale(0) : number;
             }
             case BYTEA -> {
+                if (Uuids.isCanonicalText(text)) {
+                    // As a string, it equals both its 16 bytes and its 36 characters.
+                    yield text;
+                }
                 checkArgument(text.startsWith(HEX_PREFIX) || !text.contains("\\"));
                 yield text.startsWith(HEX_PREFIX)
                         ? HexFormat.of().parseHex(text, HEX_PREFIX.length(), text.length())
@@ -107,21 +111,23 @@ final class ParameterDecoder {
         return text.replaceFirst("(?i)inf(inity)?", "Infinity").replaceFirst("(?i)nan", "NaN");
     }
 
-    /** Leaves other forms than ISO 8601, such as {@code infinity}, to the planner. */
+    /** Parses as a cast does, except that only a {@code timestamptz} applies an offset. */
     private static Object parseDateTime(PostgresType type, String text) {
-        Matcher fields = DATE_TIME.matcher(text);
-        if (!fields.matches()) {
-            return text;
+        Matcher fields = TIME_WITH_OFFSET.matcher(text);
+        String castText = text;
+        if (fields.matches()) {
+            castText = fields.group("date")
+                    + Objects.requireNonNullElse(fields.group("time"), " 00:00")
+                    + (type == PostgresType.TIMESTAMPTZ ? fields.group("offset") : "")
+                    + (fields.group("era") == null && fields.group("lastEra") == null ? "" : " BC");
         }
-        LocalDate date = LocalDate.parse(fields.group("date"));
-        if (type == PostgresType.DATE) {
-            return date;
+        if (Scalars.cast(new Literal(Type.VARCHAR, castText), type.getParameterType()) instanceof Literal value) {
+            // SqlStatement limits the years of Java values.
+            return text.toLowerCase(Locale.ROOT).contains("infinity")
+                    ? value
+                    : Objects.requireNonNull(value.getValue());
         }
-        LocalDateTime time = date.atTime(LocalTime.parse(Objects.requireNonNullElse(fields.group("time"), "00:00")));
-        String offset = fields.group("offset");
-        return type == PostgresType.TIMESTAMPTZ && offset != null
-                ? time.minusSeconds(ZoneOffset.of(offset).getTotalSeconds())
-                : time;
+        throw new DateTimeException("The cast to " + type.getName() + " failed");
     }
 
     private static Object readBinary(PostgresType type, ByteBuffer input, String subject) {
@@ -140,13 +146,13 @@ final class ParameterDecoder {
             case DATE -> {
                 int day = input.getInt();
                 yield BinaryFormat.isInfiniteDate(day)
-                        ? TextFormat.formatInfinity(day)
+                        ? parseDateTime(type, TextFormat.formatInfinity(day))
                         : BinaryFormat.EPOCH.plusDays(day);
             }
             case TIMESTAMP, TIMESTAMPTZ -> {
                 long micros = input.getLong();
                 yield BinaryFormat.isInfiniteTimestamp(micros)
-                        ? TextFormat.formatInfinity(micros)
+                        ? parseDateTime(type, TextFormat.formatInfinity(micros))
                         : BinaryFormat.EPOCH.atStartOfDay().plus(micros, ChronoUnit.MICROS);
             }
         };

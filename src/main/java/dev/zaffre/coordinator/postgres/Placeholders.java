@@ -15,12 +15,10 @@ final class Placeholders {
      * One reference to a parameter. The offsets count from the query's first token.
      *
      * @param endOffset where it ends, which for an array or a row count is after its cast
-     * @param isZoned whether it is cast to {@code timestamptz}, which the planner describes as a TIMESTAMP
      * @param isRowCount whether it is the count of LIMIT, OFFSET or FETCH
      * @param isArray whether it is the operand of ANY or ALL
      */
-    record Placeholder(
-            int index, int startOffset, int endOffset, boolean isZoned, boolean isRowCount, boolean isArray) {}
+    record Placeholder(int index, int startOffset, int endOffset, boolean isRowCount, boolean isArray) {}
 
     /** As many as {@code ::timestamp with time zone[]} has. */
     private static final int MAX_CAST_TOKEN_COUNT = 7;
@@ -48,7 +46,7 @@ final class Placeholders {
     }
 
     /**
-     * Returns the text of {@code query} for the planner, which has no typed NULL values, arrays or casts of row counts.
+     * Returns the text of {@code query} for the planner, which has no arrays or casts of row counts.
      * The elements of each list in {@code values} move to the end of {@code values}.
      */
     static String expandPlaceholders(Select query, List<Integer> oids, List<@Nullable Object> values) {
@@ -68,7 +66,10 @@ final class Placeholders {
             String name = "$" + (placeholder.index() + 1);
             if (placeholder.isArray() && List.of().equals(value)) {
                 sql.append("SELECT NULL::")
-                        .append(type.getCastName())
+                        .append(
+                                type == PostgresType.UUID
+                                        ? type.getName()
+                                        : type.getParameterType().getCastName())
                         .append(elementCast)
                         .append(" WHERE false");
             } else if (placeholder.isArray()) {
@@ -76,8 +77,6 @@ final class Placeholders {
             } else if (value instanceof List) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.createError(
                         "The array " + name + " can only be the operand of ANY or ALL");
-            } else if (value == null && !type.isBoundAsString() && !placeholder.isRowCount()) {
-                sql.append(name).append("::").append(type.getCastName());
             } else {
                 sql.append(name);
             }
@@ -115,13 +114,10 @@ final class Placeholders {
             Token typeName = tokens.get(tokenIndex + 2);
             endOffset = typeName.position().offset() + typeName.text().length();
         }
-        TokenReader cast = new TokenReader(tokens.subList(tokenIndex + 1, tokens.size()));
         return new Placeholder(
                 Integer.parseInt(token.text().substring(1)) - 1,
                 offset - baseOffset,
                 endOffset - baseOffset,
-                cast.acceptAnyOf("::", "as")
-                        && (cast.acceptSequence("timestamptz") || cast.acceptSequence("timestamp", "with")),
                 isRowCount,
                 arrayEndIndex >= 0);
     }

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.postgres;
 
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.sql.parser.ParameterContexts.ContextType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -67,6 +68,13 @@ enum PostgresType {
         };
     }
 
+    static PostgresType from(ContextType context) {
+        if (context.type().equals(Type.UUID)) {
+            return UUID;
+        }
+        return context.isZoned() ? TIMESTAMPTZ : from(context.type());
+    }
+
     /** Returns the {@code atttypmod}, which holds the precision and the scale of a numeric. */
     static int computeModifier(Type type) {
         return type.kind() == Type.Kind.DECIMAL ? (type.precision() << 16) + type.scale() + Integer.BYTES : -1;
@@ -89,24 +97,23 @@ enum PostgresType {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** Returns the planner's name for the type that a parameter value of this type has. */
-    String getCastName() {
+    /** Returns the planner's type for a parameter of this type. A VARCHAR takes the type of its context. */
+    Type getParameterType() {
         return switch (this) {
-            case INT2 -> INT4.getName();
-            case NAME, BPCHAR, OID -> TEXT.getName();
-            default -> getName();
+            case BOOL -> Type.BOOLEAN;
+            case INT2, INT4 -> Type.INTEGER;
+            case INT8 -> Type.BIGINT;
+            case FLOAT4 -> Type.REAL;
+            case FLOAT8 -> Type.DOUBLE;
+            case NUMERIC -> Type.decimal(1, 0);
+            case BYTEA -> Type.VARBINARY;
+            case DATE -> Type.DATE;
+            case TIMESTAMP, TIMESTAMPTZ -> Type.TIMESTAMP;
+            case NAME, TEXT, BPCHAR, VARCHAR, OID, UUID -> Type.VARCHAR;
         };
     }
 
     String getStandardName() {
         return standardName;
-    }
-
-    /** Returns whether a parameter of this type is bound as a string, which takes the type of its context. */
-    boolean isBoundAsString() {
-        return switch (this) {
-            case NAME, TEXT, BPCHAR, VARCHAR, OID, UUID -> true;
-            default -> false;
-        };
     }
 }

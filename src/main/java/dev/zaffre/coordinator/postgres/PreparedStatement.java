@@ -2,15 +2,15 @@ package dev.zaffre.coordinator.postgres;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.coordinator.postgres.Command.Select;
-import dev.zaffre.coordinator.postgres.FrontendMessage.Bind;
 import dev.zaffre.coordinator.postgres.Placeholders.Placeholder;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.StatementDescription;
-import dev.zaffre.sql.parser.ParameterType;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +23,13 @@ final class PreparedStatement {
     private final Command command;
     private final List<Integer> parameterOids;
     private final BitSet arrayIndexes = new BitSet();
+    private final BitSet inferredIndexes = new BitSet();
     private final long byteCount;
-    private List<PostgresType> describedTypes = List.of();
+    /** The tables from which types were inferred. The catalog returns the same list until a table changes. */
+    private WeakReference<List<TableSchema>> inferredTables = new WeakReference<>(null);
+
+    private boolean areParametersDescribed;
+    private DescribedColumns describedColumns = DescribedColumns.of(List.of());
 
     PreparedStatement(Command command, List<Integer> declaredOids, int textLength) {
         this.command = command;
@@ -48,68 +53,121 @@ final class PreparedStatement {
         return byteCount;
     }
 
-    /** Gives each parameter without a type that of its context. */
-    void inferParameterTypes(StatementDescription description) {
-        List<ParameterType> types = description.parameterTypes();
-        for (int index = 0; index < parameterOids.size(); index++) {
-            suggestType(
-                    index,
-                    index < types.size() ? PostgresType.from(types.get(index).type()) : PostgresType.TEXT);
-        }
+    /** Gives each parameter without a declared type that of its context, and returns the query's columns. */
+    List<Column> describeQuery(QueryRunner runner) {
+        clearInferredTypes();
+        List<Column> columns = inferTypes(IntStream.range(0, parameterOids.size()), createNulls(), runner)
+                .columns();
+        areParametersDescribed = true;
+        // A smallint value is planned as an integer, which can widen a column.
+        return inferredIndexes.stream().anyMatch(index -> parameterOids.get(index) == PostgresType.INT2.getOid())
+                ? runner.describeQuery(this, createNulls()).columns()
+                : columns;
     }
 
-    /** Calls {@code describer} only if a value cannot be decoded without the type of its context. */
-    List<@Nullable Object> decodeValues(Bind bind, Supplier<StatementDescription> describer) {
-        if (bind.values().size() != parameterOids.size()) {
-            throw SqlState.PROTOCOL_VIOLATION.createError("Bind has %d parameter values, expected %d"
-                    .formatted(bind.values().size(), parameterOids.size()));
+    /** Infers the type of a parameter only if its value cannot be decoded without it. */
+    List<@Nullable Object> decodeValues(
+            List<? extends @Nullable ByteBuffer> encodedValues, Formats formats, QueryRunner runner) {
+        if (encodedValues.size() != parameterOids.size()) {
+            throw SqlState.PROTOCOL_VIOLATION.createError(
+                    "Bind has %d parameter values, expected %d".formatted(encodedValues.size(), parameterOids.size()));
         }
-        bind.valueFormats().checkCount(parameterOids.size());
-        List<@Nullable Object> values = new ArrayList<>();
-        for (int index = 0; index < parameterOids.size(); index++) {
-            ByteBuffer bytes = bind.values().get(index);
-            boolean isBinary = bind.valueFormats().isBinary(index);
+        formats.checkCount(parameterOids.size());
+        revalidateInferredTypes(runner);
+        List<@Nullable Object> values = createNulls();
+        BitSet pendingIndexes = new BitSet();
+        for (int index = 0; index < values.size(); index++) {
+            ByteBuffer bytes = encodedValues.get(index);
             if (bytes != null
                     && parameterOids.get(index) == UNSPECIFIED_OID
-                    && (isBinary || arrayIndexes.get(index) || ParameterDecoder.dependsOnType(bytes))) {
-                inferParameterTypes(describer.get());
+                    && (formats.isBinary(index) || arrayIndexes.get(index) || ParameterDecoder.dependsOnType(bytes))) {
+                pendingIndexes.set(index);
+            } else {
+                values.set(index, decodeValue(index, formats, bytes));
             }
-            values.add(bytes == null ? null : decodeValue(index, isBinary, bytes));
         }
+        if (!pendingIndexes.isEmpty()) {
+            var _ = inferTypes(pendingIndexes.stream(), values, runner);
+            pendingIndexes.stream()
+                    .forEach(index -> values.set(index, decodeValue(index, formats, encodedValues.get(index))));
+        }
+        LongNumerics.roundValues(values, untypedValues -> runner.describeQuery(this, untypedValues));
         return values;
     }
 
+    /** With parameters, a column's scale can depend on their values, and pgjdbc rounds to a scale that it was told. */
+    boolean hasFixedScales() {
+        return parameterOids.isEmpty();
+    }
+
     void setDescribedColumns(List<Column> columns) {
-        describedTypes =
-                columns.stream().map(column -> PostgresType.from(column.type())).toList();
+        describedColumns = DescribedColumns.of(columns);
     }
 
     /** Throws if the client would misread {@code columns}, because a table or a parameter's type has changed them. */
     void checkColumns(List<Column> columns, Formats formats) {
         formats.checkCount(columns.size());
-        boolean isCompatible = describedTypes.size() == columns.size()
-                && IntStream.range(0, columns.size())
-                        .allMatch(index -> !formats.isBinary(index)
-                                || describedTypes.get(index)
-                                        == PostgresType.from(columns.get(index).type()));
-        if (!describedTypes.isEmpty() && !isCompatible) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.createError("The result no longer has the described types "
-                    + describedTypes + "; prepare the statement again, or cast its parameters");
+        if (!describedColumns.matchesColumns(columns, hasFixedScales())) {
+            throw PostgresException.createStaleStatementError("The result no longer has the described columns");
         }
     }
 
-    private Object decodeValue(int index, boolean isBinary, ByteBuffer bytes) {
+    private void revalidateInferredTypes(QueryRunner runner) {
+        if (inferredIndexes.isEmpty() || inferredTables.refersTo(runner.listTables())) {
+            return;
+        }
+        if (!areParametersDescribed) {
+            clearInferredTypes();
+            return;
+        }
+        PreparedStatement current = new PreparedStatement(command, parameterOids, 0);
+        current.inferredIndexes.or(inferredIndexes);
+        var _ = current.describeQuery(runner);
+        if (!current.parameterOids.equals(parameterOids)) {
+            throw PostgresException.createStaleStatementError("The parameters no longer have the described types");
+        }
+        inferredTables = current.inferredTables;
+    }
+
+    private StatementDescription inferTypes(IntStream indexes, List<@Nullable Object> values, QueryRunner runner) {
+        int[] untypedIndexes = indexes.filter(index -> parameterOids.get(index) == UNSPECIFIED_OID)
+                .toArray();
+        if (untypedIndexes.length > 0 && inferredIndexes.isEmpty()) {
+            inferredTables = new WeakReference<>(runner.listTables());
+        }
+        StatementDescription description = runner.describeQuery(this, values);
+        for (int index : untypedIndexes) {
+            parameterOids.set(index, getOid(index, PostgresType.from(description.getContextType(index))));
+            inferredIndexes.set(index);
+        }
+        return description;
+    }
+
+    private void clearInferredTypes() {
+        inferredIndexes.stream().forEach(index -> parameterOids.set(index, UNSPECIFIED_OID));
+        inferredIndexes.clear();
+        areParametersDescribed = false;
+    }
+
+    private List<@Nullable Object> createNulls() {
+        return Arrays.asList(new Object[parameterOids.size()]);
+    }
+
+    private @Nullable Object decodeValue(int index, Formats formats, @Nullable ByteBuffer bytes) {
+        if (bytes == null) {
+            return null;
+        }
         int oid = parameterOids.get(index) == UNSPECIFIED_OID
                 ? getOid(index, PostgresType.TEXT)
                 : parameterOids.get(index);
         if (!arrayIndexes.get(index)) {
-            return ParameterDecoder.decodeValue(index, oid, isBinary, bytes);
+            return ParameterDecoder.decodeValue(index, oid, formats.isBinary(index), bytes);
         }
         PostgresType elementType = PostgresType.findByArrayOid(oid)
                 .orElseThrow(() -> SqlState.FEATURE_NOT_SUPPORTED.createError(
                         "Parameter $%d has the type with OID %d, expected a supported array"
                                 .formatted(index + 1, oid)));
-        return ArrayDecoder.decodeArray(index, elementType, isBinary, bytes);
+        return ArrayDecoder.decodeArray(index, elementType, formats.isBinary(index), bytes);
     }
 
     private void addPlaceholder(Placeholder placeholder) {
@@ -119,18 +177,9 @@ final class PreparedStatement {
         if (placeholder.isArray()) {
             arrayIndexes.set(placeholder.index());
         }
-        if (placeholder.isZoned()) {
-            suggestType(placeholder.index(), PostgresType.TIMESTAMPTZ);
-        }
     }
 
     private int getOid(int index, PostgresType type) {
         return arrayIndexes.get(index) ? type.getArrayOid() : type.getOid();
-    }
-
-    private void suggestType(int index, PostgresType type) {
-        if (parameterOids.get(index) == UNSPECIFIED_OID) {
-            parameterOids.set(index, getOid(index, type));
-        }
     }
 }

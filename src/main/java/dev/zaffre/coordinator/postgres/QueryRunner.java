@@ -6,12 +6,13 @@ import dev.zaffre.coordinator.postgres.Placeholders.Placeholder;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.sql.parser.Lexer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,16 +48,21 @@ final class QueryRunner {
                 : runPlanning(sql, () -> CommandParser.parseCommands(sql));
     }
 
+    InlinedValues extractInlinedValues(Select query) {
+        return runPlanning(query.sql(), () -> InlinedValues.extractValues(query));
+    }
+
+    List<TableSchema> listTables() {
+        return catalog.listTables();
+    }
+
     /** Describes the query within {@code statement}. Without one, the description is empty. */
-    StatementDescription describeQuery(PreparedStatement statement) {
+    StatementDescription describeQuery(PreparedStatement statement, List<@Nullable Object> values) {
         if (statement.getCommand().findQuery().isEmpty()) {
             return new StatementDescription(List.of(), List.of(), List.of());
         }
-        String sql = translateQuery(
-                        statement,
-                        Arrays.asList(new Object[statement.getParameterOids().size()]))
-                .text();
-        return runPlanning(sql, () -> catalog.describeStatement(new SqlStatement(sql)));
+        SqlStatement query = translateQuery(statement, values);
+        return runPlanning(query.text(), () -> catalog.describeStatement(query));
     }
 
     ResultCursor startQuery(PreparedStatement statement, List<@Nullable Object> values) {
@@ -69,6 +75,14 @@ final class QueryRunner {
         Select query = statement.getCommand().findQuery().orElseThrow();
         List<@Nullable Object> values = new ArrayList<>(boundValues);
         String sql = Placeholders.expandPlaceholders(query, statement.getParameterOids(), values);
+        for (int index = 0; index < boundValues.size(); index++) {
+            if (boundValues.get(index) == null) {
+                PostgresType type = PostgresType.findByOid(
+                                statement.getParameterOids().get(index))
+                        .orElse(PostgresType.TEXT);
+                values.set(index, new Literal(type.getParameterType(), null));
+            }
+        }
         if (!query.usesCatalog() && query.placeholders().stream().noneMatch(Placeholder::isArray)) {
             return bindValues(sql, query.placeholders(), values);
         }

@@ -12,7 +12,6 @@ import dev.zaffre.coordinator.postgres.FrontendMessage.Parse;
 import dev.zaffre.coordinator.postgres.FrontendMessage.SimpleQuery;
 import dev.zaffre.coordinator.postgres.FrontendMessage.Sync;
 import dev.zaffre.coordinator.postgres.MessageWriter.Signal;
-import dev.zaffre.sql.StatementDescription;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -117,16 +116,28 @@ final class Session implements AutoCloseable {
         for (Command command : runner.parseCommands(query.sql())) {
             beginStatement();
             transaction.checkAllowed(command);
-            Formats formats = command instanceof Fetch fetch
-                    ? objects.getPortal(fetch.cursorName()).getFormats()
-                    : Formats.TEXT;
-            Portal portal = new Portal(new PreparedStatement(command, List.of(), 0), List.of(), formats, 0);
+            Portal portal = createSimplePortal(command);
             executor.openPortal("", portal);
             if (!executor.getColumns(portal).isEmpty()) {
                 describePortal(portal);
             }
             executor.executePortal(portal, Long.MAX_VALUE);
         }
+    }
+
+    private Portal createSimplePortal(Command command) {
+        if (parameters.isJdbcClient() && command instanceof Select query && InlinedValues.mayContainValues(query)) {
+            InlinedValues inlined = runner.extractInlinedValues(query);
+            PreparedStatement statement = new PreparedStatement(inlined.query(), List.of(), 0);
+            // This gives each value the type of its context.
+            var _ = statement.describeQuery(runner);
+            return new Portal(
+                    statement, statement.decodeValues(inlined.values(), Formats.TEXT, runner), Formats.TEXT, 0);
+        }
+        Formats formats = command instanceof Fetch fetch
+                ? objects.getPortal(fetch.cursorName()).getFormats()
+                : Formats.TEXT;
+        return new Portal(new PreparedStatement(command, List.of(), 0), List.of(), formats, 0);
     }
 
     private void prepareStatement(Parse parse) {
@@ -146,7 +157,7 @@ final class Session implements AutoCloseable {
     private void bindPortal(Bind bind) {
         PreparedStatement statement = objects.getStatement(bind.statementName());
         transaction.checkAllowed(statement.getCommand());
-        List<@Nullable Object> values = statement.decodeValues(bind, () -> runner.describeQuery(statement));
+        List<@Nullable Object> values = statement.decodeValues(bind.values(), bind.valueFormats(), runner);
         long byteCount = bind.values().stream()
                 .filter(Objects::nonNull)
                 .mapToLong(ByteBuffer::remaining)
@@ -156,20 +167,20 @@ final class Session implements AutoCloseable {
     }
 
     private void describeStatement(PreparedStatement statement) {
-        StatementDescription description = runner.describeQuery(statement);
-        statement.inferParameterTypes(description);
+        List<Column> queryColumns = statement.describeQuery(runner);
         List<Column> columns = statement.getCommand() instanceof Select
-                ? description.columns()
+                ? queryColumns
                 : executor.getFetchedColumns(statement.getCommand());
         statement.setDescribedColumns(columns);
         writer.writeParameterDescription(statement.getParameterOids());
-        writer.writeRowDescription(columns, Formats.TEXT);
+        writer.writeRowDescription(columns, Formats.TEXT, statement.hasFixedScales());
     }
 
     private void describePortal(Portal portal) {
         List<Column> columns = executor.getColumns(portal);
         portal.getStatement().setDescribedColumns(columns);
-        writer.writeRowDescription(columns, portal.getFormats());
+        writer.writeRowDescription(
+                columns, portal.getFormats(), portal.getStatement().hasFixedScales());
     }
 
     private void closeObject(Close close) {

@@ -27,6 +27,7 @@ final class SessionParameters {
 
     private final String userName;
     private final String databaseName;
+    private final boolean isJdbcClient;
     private final Map<SessionParameter, String> initialValues = new EnumMap<>(SessionParameter.class);
     private final Map<SessionParameter, String> committedValues = new EnumMap<>(SessionParameter.class);
     private final Map<SessionParameter, String> uncommittedValues = new EnumMap<>(SessionParameter.class);
@@ -38,6 +39,8 @@ final class SessionParameters {
     SessionParameters(User user, Map<String, String> startupParameters) {
         userName = user.name();
         databaseName = startupParameters.getOrDefault("database", "zaffre");
+        // pgjdbc always sends these two, whereas libpq writes them in lower case.
+        isJdbcClient = startupParameters.containsKey("TimeZone") && startupParameters.containsKey("DateStyle");
         for (SessionParameter parameter : SessionParameter.values()) {
             initialValues.put(parameter, parameter.getDefaultValue());
         }
@@ -50,6 +53,10 @@ final class SessionParameters {
                         key -> !IGNORED_STARTUP_KEY.matcher(key).matches())
                 .forEach(this::setInitialValue);
         committedValues.putAll(initialValues);
+    }
+
+    boolean isJdbcClient() {
+        return isJdbcClient;
     }
 
     /** Without a {@code value}, it restores the one from the start of the session. */

@@ -115,6 +115,17 @@ class PostgresClientsTest {
     }
 
     @Test
+    void aResultIsNotRoundedToTheScaleOfAnEarlierExecution() throws SQLException {
+        try (var statement = connection.prepareStatement("SELECT 3 * ?")) {
+            for (int scale = 0; scale < 7; scale++) {
+                statement.setBigDecimal(1, BigDecimal.valueOf(1, scale));
+                assertThat(readColumn(statement.executeQuery(), 1))
+                        .containsExactly(BigDecimal.valueOf(3, scale).toString());
+            }
+        }
+    }
+
+    @Test
     void anEmptyArrayKeepsItsCast() throws SQLException {
         try (var statement =
                 connection.prepareStatement("SELECT count(*) FROM store WHERE DATE '2020-01-01' = ANY(?::date[])")) {

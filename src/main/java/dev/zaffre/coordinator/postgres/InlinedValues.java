@@ -1,0 +1,57 @@
+package dev.zaffre.coordinator.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.zaffre.coordinator.postgres.Command.Select;
+import dev.zaffre.coordinator.postgres.Placeholders.Placeholder;
+import dev.zaffre.sql.parser.Lexer;
+import dev.zaffre.sql.parser.Token;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * A query in which values that pgjdbc has inlined are parameters again. In its simple query mode, the driver writes each
+ * as a string in parentheses. As literals, a time would be shifted by its offset, and a long decimal would be rounded.
+ */
+record InlinedValues(Select query, List<ByteBuffer> values) {
+    private static final Pattern VALUE = Pattern.compile(
+            "\\('(" + ParameterDecoder.TIME_WITH_OFFSET + "|-?\\d{1,38}\\.\\d{20,160}(?='::))'(\\)|::)");
+
+    static boolean mayContainValues(Select query) {
+        return query.placeholders().isEmpty() && VALUE.matcher(query.sql()).find();
+    }
+
+    static InlinedValues extractValues(Select query) {
+        List<Token> tokens = Lexer.tokenize(query.sql());
+        List<Placeholder> placeholders = new ArrayList<>();
+        List<ByteBuffer> values = new ArrayList<>();
+        for (int index = 2; index < tokens.size(); index++) {
+            Token token = tokens.get(index);
+            int offset = token.position().offset();
+            if (token.kind() == Token.Kind.STRING
+                    && precedesOperand(tokens.get(index - 2))
+                    && VALUE.matcher(query.sql())
+                            .region(offset - 1, query.sql().length())
+                            .lookingAt()) {
+                placeholders.add(new Placeholder(
+                        values.size(),
+                        offset,
+                        offset + token.text().length() + 2,
+                        /* isRowCount= */ false,
+                        /* isArray= */ false));
+                values.add(UTF_8.encode(token.text()));
+            }
+        }
+        return new InlinedValues(new Select(query.sql(), placeholders, query.usesCatalog()), values);
+    }
+
+    /** After any other name, a parenthesis belongs to a call or a list. */
+    private static boolean precedesOperand(Token token) {
+        return !token.isName()
+                || token.isAnyOf(
+                        "select distinct all where on having qualify and or not between symmetric case when then else from by"
+                                .split(" "));
+    }
+}

@@ -1,0 +1,169 @@
+package dev.zaffre.differential.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.TestCluster;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Date;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.sql.Types;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.List;
+import java.util.Map;
+import java.util.TimeZone;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Binds the same values through pgjdbc here and in PostgreSQL, and compares the inferred types and the rows. */
+@EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
+class ParameterDifferentialTest {
+    /** The driver changes to a named statement and binary values at the fifth execution. */
+    private static final int EXECUTION_COUNT = 7;
+
+    private static final Instant NOON_IN_NEW_YORK = Instant.parse("2026-01-01T17:00:00Z");
+    private static final BigDecimal LONG_TENTH =
+            new BigDecimal("0.1000000000000000055511151231257827021181583404541015625");
+    private static final String SAMPLE = """
+            SELECT n::bigint AS id, 9007199254740992 + n AS large_id, n::int AS quantity, n::smallint AS rating,
+                (n * 0.1)::decimal(12,2) AS amount, (n * 0.1)::text::real AS ratio, DATE '2026-01-01' + n::int AS sale_date,
+                TIMESTAMP '2026-01-01' + n * INTERVAL '1 hour' AS sold_at,
+                ('123e4567-e89b-12d3-a456-426614174' || (100 + n))::uuid AS token
+            FROM generate_series(0, 23) s(n)""";
+
+    private static PostgresServer server;
+    private static TestCluster cluster;
+    private static Connection connection;
+    private static Connection simpleConnection;
+
+    @BeforeAll
+    static void startServers(@TempDir Path dataDirectory, @TempDir Path stateDirectory) throws Exception {
+        server = new PostgresServer();
+        server.executeSql("CREATE TABLE sample AS " + SAMPLE);
+        DuckDb.writeParquet(dataDirectory.resolve("sample/0.parquet"), SAMPLE);
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of());
+        String url = cluster.getUrl().replace("http:", "jdbc:postgresql:") + "/zaffre?user=ann";
+        connection = DriverManager.getConnection(url);
+        simpleConnection = DriverManager.getConnection(url + "&preferQueryMode=simple");
+    }
+
+    @AfterAll
+    static void stopServers() throws Exception {
+        server.close();
+        connection.close();
+        simpleConnection.close();
+        cluster.close();
+    }
+
+    /** A string is bound without a type. */
+    static Stream<Arguments> listCases() {
+        List<Object> integers = List.of("3", 3L, new BigDecimal("2.5"));
+        List<Object> times = List.of(
+                Timestamp.from(NOON_IN_NEW_YORK),
+                "2026-01-01T11:59:59.9999999+09",
+                LocalDateTime.of(2026, 1, 1, 12, 0));
+        List<Object> instants = List.of("2020-01-01 12:00+09", OffsetDateTime.parse("2020-01-01T12:00+09:00"));
+        return Stream.of(
+                arguments("SELECT count(*) FROM sample WHERE amount * ? >= 2.1", integers),
+                arguments("SELECT count(DISTINCT quantity / ?) FROM sample", integers),
+                arguments("SELECT max(rating + ?) FROM sample", integers),
+                arguments("SELECT sum(id) * ? FROM sample", List.of("1.5")),
+                arguments("SELECT avg(quantity) * ? FROM sample", List.of("1.5")),
+                arguments("SELECT sum(amount * ?) FROM sample", List.of("1.1")),
+                arguments("SELECT round(sum(large_id * ?)) FROM sample", List.of(LONG_TENTH)),
+                arguments("SELECT count(*) FROM sample WHERE amount < ?", List.of(LONG_TENTH, "0.105")),
+                arguments("SELECT round(?, 1)", List.of("1.25")),
+                arguments(
+                        "SELECT id FROM sample GROUP BY id HAVING max(large_id) > ? ORDER BY 1",
+                        List.of("9007199254740995")),
+                arguments("SELECT count(*) FROM sample WHERE ratio = ?", List.of("0.1", 0.1f)),
+                arguments("SELECT id FROM sample WHERE quantity = ANY(?) ORDER BY 1", List.of()),
+                arguments("SELECT id FROM sample ORDER BY 1 LIMIT ?", List.of()),
+                arguments("SELECT id FROM sample WHERE token = ?", List.of("123e4567-e89b-12d3-a456-426614174101")),
+                arguments("SELECT id FROM sample WHERE token = ANY(?) ORDER BY 1", List.of()),
+                arguments("SELECT ?::uuid::text", List.of("123e4567-e89b-12d3-a456-426614174000")),
+                arguments(
+                        "SELECT id FROM sample WHERE (sale_date, id) > (?, 5) ORDER BY 1",
+                        List.of(new Date(NOON_IN_NEW_YORK.toEpochMilli()), LocalDate.of(2026, 1, 9))),
+                arguments("SELECT min(id) FROM sample WHERE sold_at BETWEEN ? AND now() + INTERVAL '99 years'", times),
+                arguments("SELECT min(id) FROM sample WHERE (sold_at, id) > (?, 12)", times),
+                arguments("SELECT id FROM sample WHERE (sold_at, id) IN ((?, 12))", times),
+                arguments("SELECT min(id) FROM sample WHERE sold_at - ? > INTERVAL '2 hours'", times),
+                arguments("SELECT ? IN (SELECT sold_at FROM sample WHERE id = 12)", times),
+                arguments("SELECT sold_at FROM sample INTERSECT SELECT ?", times),
+                arguments("SELECT count(*) FROM generate_series(?, TIMESTAMP '2026-01-02', INTERVAL '1 hour')", times),
+                arguments("SELECT lead(sold_at, 1, ?) OVER (ORDER BY id) FROM sample WHERE id = 5", times),
+                arguments("SELECT max(CASE sold_at WHEN ? THEN id END) FROM sample", times),
+                arguments("SELECT min(t) FROM (VALUES (?), (TIMESTAMP '2027-01-01')) v(t)", times),
+                arguments("SELECT extract(hour FROM least(now(), ?))", instants),
+                arguments("SELECT extract(hour FROM (?)::timestamptz)", instants),
+                arguments("SELECT extract(hour FROM ?::pg_catalog.timestamptz)", instants));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCases")
+    void aParameterHasTheSameTypeAndMeaning(String sql, List<Object> values) throws SQLException {
+        for (Object value : values) {
+            List<String> expectedRows = readRows(server.getConnection(), sql, value);
+            for (int execution = 1; execution <= EXECUTION_COUNT; execution++) {
+                assertThat(readRows(connection, sql, value))
+                        .as("%s at execution %d", value, execution)
+                        .isEqualTo(expectedRows);
+            }
+            assertThat(readRows(simpleConnection, sql, value))
+                    .as("%s inlined", value)
+                    .isEqualTo(expectedRows);
+        }
+        assertThat(describeParameter(connection, sql)).isEqualTo(describeParameter(server.getConnection(), sql));
+    }
+
+    private static String describeParameter(Connection database, String sql) throws SQLException {
+        // The driver would reuse the parameter types of an equal text.
+        try (PreparedStatement statement = database.prepareStatement(sql + " ")) {
+            return statement.getParameterMetaData().getParameterTypeName(1);
+        }
+    }
+
+    private static List<String> readRows(Connection database, String sql, Object value) throws SQLException {
+        Calendar calendar = Calendar.getInstance(TimeZone.getTimeZone("America/New_York"));
+        try (PreparedStatement statement = database.prepareStatement(sql + " -- " + value)) {
+            switch (value) {
+                case Timestamp time -> statement.setTimestamp(1, time, calendar);
+                case Date date -> statement.setDate(1, date, calendar);
+                case String text -> statement.setObject(1, text, Types.OTHER);
+                default -> statement.setObject(1, value);
+            }
+            List<String> values = new ArrayList<>();
+            try (ResultSet rows = statement.executeQuery()) {
+                while (rows.next()) {
+                    Object cell = rows.getObject(1);
+                    values.add(
+                            cell instanceof Number
+                                    ? new BigDecimal(cell.toString())
+                                            .stripTrailingZeros()
+                                            .toPlainString()
+                                    : String.valueOf(cell));
+                }
+            }
+            return values;
+        }
+    }
+}
