@@ -48,8 +48,12 @@ final class Arguments {
 
     /** The JVM replaces malformed bytes of an argument with U+FFFD, so only the original tells whether that was meant. */
     static String requireUtf8(String argument) throws IOException {
-        if (argument.contains("\uFFFD") && !Utf8.isWellFormed(Files.readAllBytes(Path.of("/proc/self/cmdline")))) {
-            throw new TypeConversionException("it is not valid UTF-8");
+        if (!argument.contains("\uFFFD")) {
+            return argument;
+        }
+        String encoding = System.getProperty("native.encoding");
+        if (!"UTF-8".equals(encoding) || !Utf8.isWellFormed(Files.readAllBytes(Path.of("/proc/self/cmdline")))) {
+            throw new TypeConversionException("it is not valid " + encoding + ", the encoding of the locale");
         }
         return argument;
     }

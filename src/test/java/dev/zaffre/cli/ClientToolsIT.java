@@ -173,6 +173,16 @@ class ClientToolsIT {
     }
 
     @Test
+    void argumentsAreUtf8IfTheLocaleOfOneCategoryIsNotInstalled() throws Exception {
+        String command = "bin/zaffre sql --url $0 --format=csv -e $'SELECT ascii(\\'\\xc3\\xbc\\')'";
+        Map<String, String> locale = Map.of("LC_ALL", "", "LANG", "C.UTF-8", "LC_TIME", "xx_XX.UTF-8");
+
+        assertThat(ZaffreCommand.runProgram(List.of("bash", "-c", command, cluster.getUrl()), locale)
+                        .assertSuccess())
+                .isEqualTo("ascii\n252\n");
+    }
+
+    @Test
     void theExportBenchmarkChecksCsvPagesAndFlightBatches() {
         for (String option : List.of("--format=csv", "--flight-url=" + cluster.getFlightUrl())) {
             String[] arguments = {
