@@ -95,9 +95,11 @@ final class SqlCommand implements Callable<Integer> {
             Shell shell = new Shell(createRunner(client, pageRowCount), destination);
             Runtime.getRuntime().addShutdownHook(new Thread(shell::cancelScript));
             if (isInteractive()) {
+                shell.enableCommitAfterEachResult();
                 new InteractiveShell(shell).run();
             } else {
                 shell.runScript(input);
+                shell.commitOutput();
             }
             return shell.hasFailed() ? ExitCode.SOFTWARE : ExitCode.OK;
         }

@@ -7,7 +7,6 @@ import java.io.FileOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Where results go, and in which format. Each write to {@code stream} is whole UTF-8 text, and is not buffered. */
@@ -19,8 +18,15 @@ public record Destination(OutputStream stream, OutputFormat format, boolean isFi
                 StandardStream.OUTPUT.isTerminal() ? new EscapingStream(stream) : stream, format, /* isFile= */ false);
     }
 
+    /** An existing file keeps its content until {@link #commitOutput}. */
     public static Destination openFile(Path file, OutputFormat format) throws IOException {
-        return new Destination(Files.newOutputStream(file), format, /* isFile= */ true);
+        return new Destination(OutputFile.openStream(file), format, /* isFile= */ true);
+    }
+
+    public void commitOutput() throws IOException {
+        if (stream instanceof OutputFile file) {
+            file.replaceFile();
+        }
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class Shell {
     private @Nullable Path nextExportFile;
     private boolean hasExited;
     private boolean hasFailed;
+    private boolean commitsEachResult;
     private volatile boolean isCancelled;
 
     public Shell(StatementRunner runner, Destination destination) {
@@ -62,6 +63,18 @@ public final class Shell {
     public void cancelScript() {
         isCancelled = true;
         runner.cancelStatement();
+    }
+
+    /** Makes the first result replace an existing output file, as suits an interactive session. */
+    public void enableCommitAfterEachResult() {
+        commitsEachResult = true;
+    }
+
+    /** Replaces an existing output file, unless the script has failed or was cancelled. */
+    public void commitOutput() throws IOException {
+        if (!hasFailed && !isCancelled) {
+            destination.commitOutput();
+        }
     }
 
     public boolean hasFailed() {
@@ -127,6 +140,9 @@ public final class Shell {
         try {
             if (exportFile == null) {
                 runner.runStatement(statement.text(), destination);
+                if (commitsEachResult) {
+                    destination.commitOutput();
+                }
             } else {
                 exportResult(statement, exportFile);
             }
@@ -139,6 +155,7 @@ public final class Shell {
     private void exportResult(Statement statement, Path file) throws IOException {
         try (Destination export = Destination.openFile(file, OutputFormat.forFile(file))) {
             long rowCount = runner.runStatement(statement.text(), export);
+            export.commitOutput();
             runner.printMessage("Wrote " + rowCount + (rowCount == 1 ? " row to " : " rows to ") + file);
         }
     }
