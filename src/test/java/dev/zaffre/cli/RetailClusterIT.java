@@ -92,6 +92,15 @@ class RetailClusterIT {
         assertThat(runStep("load").errorOutput()).contains("coordinator-0 is not running");
     }
 
+    @Test
+    void otherDatasetOptionsDoNotRequireDeletingTheStoredTables() throws Exception {
+        for (String nodeId : List.of("coordinator-0", "lookup-0", "worker-0", "worker-1", "client-0")) {
+            Files.writeString(Files.createDirectory(directory.resolve(nodeId)).resolve("generated"), "--seed 2");
+        }
+
+        assertThat(runStep("generate").errorOutput()).contains("Keep " + directory.resolve("coordinator-0/state"));
+    }
+
     private void killNode(String nodeId) throws IOException {
         long pid = Long.parseLong(
                 Files.readString(directory.resolve(nodeId).resolve("pid")).strip());
