@@ -60,9 +60,18 @@ public final class DatasetGenerator {
     /** Writes only {@code tables}. */
     public long generate(Set<RetailTable> tables, Path outputDirectory, int threadCount) throws IOException {
         requireCompatibleDirectory(outputDirectory);
-        dataset.spec().write(Files.createDirectories(outputDirectory));
         List<GeneratedFile> files =
                 tables.stream().flatMap(table -> planFiles(table).stream()).toList();
+        List<TableDirectory> directories = tables.stream()
+                .map(table -> new TableDirectory(outputDirectory, planFiles(table), shard))
+                .toList();
+        for (TableDirectory directory : directories) {
+            directory.requireCompatibleFiles();
+        }
+        dataset.spec().write(Files.createDirectories(outputDirectory));
+        for (TableDirectory directory : directories) {
+            directory.recordShardCount();
+        }
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
             List<CompletableFuture<Long>> fileSizes = files.stream()
                     .map(file -> CompletableFuture.supplyAsync(() -> writeFile(file, outputDirectory), executor))

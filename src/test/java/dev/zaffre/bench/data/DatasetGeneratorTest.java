@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.zaffre.bench.DuckDbEngine;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DatasetGeneratorTest {
     private static final DatasetSpec SPEC = new DatasetSpec(7, 73_001, 5000, 8000);
@@ -87,6 +90,32 @@ class DatasetGeneratorTest {
                         () -> new DatasetGenerator(Preset.SMALL.createSpec(1), Shard.WHOLE).generate(dataDirectory, 1))
                 .isInstanceOf(ZaffreException.class)
                 .hasMessageContaining("holds a different dataset");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"product/part-00000-00000.parquet", "sales/2026.parquet", "store.parquet"})
+    void refusesADirectoryThatHoldsAUsersTable(String fileName, @TempDir Path directory) throws IOException {
+        Path file = directory.resolve(fileName);
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, "user data");
+
+        assertThatThrownBy(() -> new DatasetGenerator(SPEC, Shard.WHOLE).generate(directory, 1))
+                .hasMessageContaining(fileName);
+        assertThat(file).hasContent("user data");
+        assertThat(directory.toFile().list()).hasSize(1);
+    }
+
+    @Test
+    void aRepeatedRunNeedsTheSameStripesAndShardCount(@TempDir Path directory) throws IOException {
+        DatasetSpec spec = new DatasetSpec(1, 5, 1, 1);
+        long byteCount = new DatasetGenerator(spec, Shard.WHOLE).generate(directory, 2);
+
+        assertThatThrownBy(() -> new DatasetGenerator(spec, Shard.WHOLE, 2).generate(directory, 2))
+                .hasMessageContaining("--stripes");
+        assertThatThrownBy(() -> new DatasetGenerator(spec, new Shard(1, 2)).generate(directory, 2))
+                .hasMessageContaining("--shard");
+        assertThat(new DatasetGenerator(spec, Shard.WHOLE).generate(directory, 2))
+                .isEqualTo(byteCount);
     }
 
     private static double computeSalesFraction(String condition) {
