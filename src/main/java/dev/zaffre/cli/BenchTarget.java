@@ -105,7 +105,7 @@ final class BenchTarget {
 
     Cluster resolveCluster() throws IOException {
         if (stateDirectory != null) {
-            ClusterState cluster = ClusterState.read(stateDirectory);
+            ClusterState cluster = ClusterState.readRunningCluster(stateDirectory);
             return new Cluster(
                     cluster.getCoordinatorUrls(),
                     DatasetSpec.read(Path.of(cluster.options().dataDirectory())),

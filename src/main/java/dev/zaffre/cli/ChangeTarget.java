@@ -45,7 +45,7 @@ final class ChangeTarget {
         List<URI> urls = target.resolveCluster().coordinatorUrls();
         List<NodeAddress> addresses = target.stateDirectory == null
                 ? rpcAddresses
-                : ClusterState.read(target.stateDirectory).getNodes(Role.COORDINATOR).stream()
+                : ClusterState.readRunningCluster(target.stateDirectory).getNodes(Role.COORDINATOR).stream()
                         .map(node -> NodeAddress.parse(node.rpcAddress()))
                         .toList();
         if (addresses.size() > urls.size()) {

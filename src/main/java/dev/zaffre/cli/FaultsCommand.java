@@ -19,6 +19,9 @@ import dev.zaffre.cli.cluster.FaultInjector;
 import dev.zaffre.cli.cluster.FaultSchedule;
 import dev.zaffre.cli.cluster.Role;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.storage.TableAdministration;
+import dev.zaffre.storage.TableAdministration.TableSummary;
+import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -115,6 +118,7 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
             }
             FaultSchedule.Options schedule =
                     new FaultSchedule.Options(options.seed(), kinds, targets, sparedNodeIds, meanGap, maxDuration);
+            new FaultSchedule(ClusterState.read(stateDirectory), schedule).requireRedundantCopies(listTables());
             try (FaultInjector injector = new FaultInjector(stateDirectory, schedule, isOverlapping, fault -> {
                 history.accept(fault);
                 printFault(fault);
@@ -125,6 +129,15 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
         return CheckHistoryCommand.checkHistory(List.of(historyFile), target.jsonFile);
     }
 
+    private List<TableSummary> listTables() throws IOException {
+        WriterOption writer = new WriterOption();
+        writer.stateDirectory = target.stateDirectory;
+        writer.secret = changeTarget.secret;
+        writer.caFile = target.resolveCaFile();
+        return writer.call(TableAdministration.LIST_TABLES, Empty.INSTANCE, TableCommand.LIST_TIMEOUT)
+                .tables();
+    }
+
     private FlightTargets resolveFlightTargets(BenchTarget.Cluster cluster) throws IOException {
         if (!protocols.contains(Protocol.FLIGHT)) {
             return new FlightTargets(List.of(), target.clientOptions.readSecurity());
@@ -132,7 +145,7 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
         List<URI> httpUrls = cluster.coordinatorUrls();
         List<URI> urls = target.stateDirectory == null
                 ? flightUrls
-                : ClusterState.read(target.stateDirectory).getNodes(Role.COORDINATOR).stream()
+                : ClusterState.readRunningCluster(target.stateDirectory).getNodes(Role.COORDINATOR).stream()
                         .map(node -> requireNonNull(node.flightUrl()))
                         .toList();
         if (urls.size() != httpUrls.size()) {

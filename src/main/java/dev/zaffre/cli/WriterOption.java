@@ -100,7 +100,8 @@ final class WriterOption {
         if (coordinator != null || stateDirectory == null) {
             throw Arguments.createError("Specify either --state-dir or --coordinator");
         }
-        List<NodeEntry> coordinators = ClusterState.read(stateDirectory).getNodes(Role.COORDINATOR);
+        List<NodeEntry> coordinators =
+                ClusterState.readRunningCluster(stateDirectory).getNodes(Role.COORDINATOR);
         return NodeAddress.parse(
                 Collections.min(coordinators, Comparator.comparing(node -> new NodeProcess(node).probeState()))
                         .rpcAddress());

@@ -8,6 +8,7 @@ import dev.zaffre.bench.history.Interval;
 import dev.zaffre.cli.cluster.FaultSchedule.PlannedFault;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -45,9 +46,12 @@ public final class FaultInjector implements FaultSource, AutoCloseable {
         this.isOverlapping = isOverlapping;
         this.faults = faults;
         localCluster = new LocalCluster(stateDirectory);
-        snapshotDirectory = stateDirectory.resolve("snapshots");
+        if (options.kinds().stream().anyMatch(kind -> kind != Kind.PAUSE)) {
+            localCluster.requireSecret();
+        }
         ClusterState cluster = ClusterState.read(stateDirectory);
         schedule = new FaultSchedule(cluster, options);
+        snapshotDirectory = Files.createTempDirectory(stateDirectory, "fault-snapshots-");
         if (options.kinds().contains(Kind.OLD_DISK)) {
             for (NodeEntry node : cluster.nodes()) {
                 Directories.copyTree(Path.of(node.directory()), snapshotDirectory.resolve(node.id()));

@@ -4,11 +4,13 @@ import dev.zaffre.bench.history.Fault.Kind;
 import dev.zaffre.bench.history.Fault.Target;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.TableAdministration.TableSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * An endless sequence of faults that depends only on the seed, the options and the node ids. It goes through all
@@ -63,6 +65,23 @@ public final class FaultSchedule {
                     ErrorCode.INVALID_CONFIGURATION,
                     "The target WORKER needs at least 2 replicas, but the cluster has "
                             + cluster.options().replicaCount());
+        }
+    }
+
+    /** Throws if a fault of a worker's disk could destroy the only copy of a file of {@code tables}. */
+    public void requireRedundantCopies(List<TableSummary> tables) {
+        if (Stream.of(Kind.EMPTY_DISK, Kind.OLD_DISK, Kind.CORRUPT_DISK)
+                .noneMatch(kind -> combinations.contains(new Combination(kind, Target.WORKER)))) {
+            return;
+        }
+        for (TableSummary table : tables) {
+            int copyCount = Math.min(table.replicaCount(), table.liveReplicaCount());
+            if (table.fileCount() > 0 && copyCount < 2) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_CONFIGURATION,
+                        "Faults of the workers' disks need 2 live copies of every file, but table %s has %d"
+                                .formatted(table.name(), copyCount));
+            }
         }
     }
 

@@ -3,6 +3,9 @@ package dev.zaffre.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import dev.zaffre.cli.NodeDirectoryLock;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -20,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts and stops the nodes of a cluster on this machine, with everything that it keeps in one state directory. */
 public final class LocalCluster {
     private static final String HOST = "127.0.0.1";
+    private static final String SECRET_VARIABLE = "ZAFFRE_SECRET";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -45,21 +50,81 @@ public final class LocalCluster {
             throws IOException, InterruptedException {
         Files.createDirectories(stateDirectory);
         List<StartingNode> startingNodes = new ArrayList<>();
-        try (FileChannel _ = lockState()) {
-            requireStopped();
-            ClusterState cluster = new ClusterState(planNodes(options), options);
-            importTables(cluster).forEach(warningHandler);
-            NodeLauncher launcher = new NodeLauncher(cluster, options.workerCount());
-            for (NodeEntry node : cluster.nodes()) {
-                startingNodes.add(launcher.launchNode(node));
-                cluster = cluster.withNode(startingNodes.getLast().entry());
-                cluster.write(stateDirectory);
+        try {
+            ClusterState cluster;
+            try (FileChannel _ = lockState()) {
+                requireStopped();
+                cluster = prepareCluster(options, warningHandler);
+                NodeLauncher launcher = new NodeLauncher(cluster, options.workerCount());
+                for (NodeEntry node : cluster.nodes()) {
+                    startingNodes.add(launcher.launchNode(node));
+                    cluster = cluster.withNode(startingNodes.getLast().entry());
+                    cluster.write(stateDirectory);
+                }
             }
             awaitServing(startingNodes);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             killAll(startingNodes);
             throw e;
+        }
+    }
+
+    /** Imports the tables and writes {@code cluster.json}, while it holds the lock of each directory that it reads or writes. */
+    private ClusterState prepareCluster(ClusterOptions options, Consumer<String> warningHandler) throws IOException {
+        try (Closer locks = Closer.create()) {
+            Map<String, Path> previousDirectories = mapPreviousDirectories();
+            for (Map.Entry<String, Path> node : previousDirectories.entrySet()) {
+                locks.register(NodeDirectoryLock.lockDirectory(node.getValue(), node.getKey()));
+            }
+            List<String> workerIds =
+                    chooseWorkerIds(options.workerCount(), LocalImport.readDrainedWorkerIds(previousDirectories));
+            ClusterState cluster = new ClusterState(planNodes(options, workerIds), options);
+            for (NodeEntry node : cluster.nodes()) {
+                if (!previousDirectories.containsKey(node.id())) {
+                    locks.register(NodeDirectoryLock.lockDirectory(Path.of(node.directory()), node.id()));
+                }
+            }
+            importTables(cluster, previousDirectories).forEach(warningHandler);
+            if (System.getenv(SECRET_VARIABLE) == null) {
+                Files.deleteIfExists(getSecretMarkerFile());
+            } else {
+                MoreFiles.touch(getSecretMarkerFile());
+            }
+            cluster.write(stateDirectory);
+            return cluster;
+        }
+    }
+
+    /** Returns the existing directories of the nodes in {@code cluster.json}, or without that file of all nodes, by id. */
+    private Map<String, Path> mapPreviousDirectories() throws IOException {
+        Map<String, Path> directories = new TreeMap<>();
+        Path nodesDirectory = stateDirectory.resolve("nodes");
+        if (Files.isDirectory(nodesDirectory)) {
+            MoreFiles.listFiles(nodesDirectory)
+                    .forEach(path -> directories.put(path.getFileName().toString(), path));
+        }
+        directories.keySet().removeIf(id -> !id.matches("(coordinator|worker)-\\d+"));
+        if (ClusterState.existsIn(stateDirectory)) {
+            directories
+                    .keySet()
+                    .retainAll(ClusterState.read(stateDirectory).getUrlsByNode().keySet());
+        }
+        return directories;
+    }
+
+    /** Returns the empty file that exists if the nodes were started with a secret. */
+    private Path getSecretMarkerFile() {
+        return stateDirectory.resolve("requires-secret");
+    }
+
+    /** A node inherits the secret from this process, and without one it accepts any connection. */
+    void requireSecret() {
+        if (Files.exists(getSecretMarkerFile()) && System.getenv(SECRET_VARIABLE) == null) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "The cluster in " + stateDirectory + " was started with a secret, but " + SECRET_VARIABLE
+                            + " is not set");
         }
     }
 
@@ -80,8 +145,9 @@ public final class LocalCluster {
         try (FileChannel _ = lockState()) {
             ClusterState cluster = ClusterState.read(stateDirectory);
             NodeEntry node = cluster.getNode(id);
+            requireSecret();
             NodeProcess.stopAll(List.of(node));
-            Ports.requireFree(node.httpUrl().getPort());
+            node.listPorts().forEach(Ports::requireFree);
             StartingNode startingNode = new NodeLauncher(cluster, countActiveWorkers(cluster)).launchNode(node);
             cluster.withNode(startingNode.entry()).write(stateDirectory);
             return startingNode;
@@ -103,11 +169,13 @@ public final class LocalCluster {
     private synchronized StartingNode launchWorker() throws IOException {
         try (FileChannel _ = lockState()) {
             ClusterState previous = ClusterState.read(stateDirectory);
+            requireSecret();
             List<NodeEntry> nodes = new ArrayList<>(previous.nodes());
             Set<Integer> reservedPorts =
                     nodes.stream().flatMap(node -> node.listPorts().stream()).collect(Collectors.toSet());
             List<Integer> ports = Ports.chooseAdditionalPorts(previous.options().firstPort(), reservedPorts, 2);
-            String id = chooseWorkerIds(previous.options().workerCount() + 1).getLast();
+            String id = chooseWorkerIds(previous.options().workerCount() + 1, Set.of())
+                    .getLast();
             NodeEntry node = planNode(previous.options(), id, Role.WORKER, ports.getFirst(), ports.getLast(), null);
             nodes.add(node);
             ClusterState cluster = previous.withNodes(nodes);
@@ -132,13 +200,20 @@ public final class LocalCluster {
         }
     }
 
-    public void stop() throws IOException, InterruptedException {
-        NodeProcess.stopAll(ClusterState.read(stateDirectory).nodes());
+    /** Waits until a concurrent start has launched its nodes. */
+    public synchronized void stop() throws IOException, InterruptedException {
+        try (FileChannel _ = Files.exists(getStateLockFile()) ? lockState() : null) {
+            NodeProcess.stopAll(ClusterState.read(stateDirectory).nodes());
+        }
+    }
+
+    private Path getStateLockFile() {
+        return stateDirectory.resolve("cluster.lock");
     }
 
     /** Serializes the launchers that change {@code cluster.json}. Closing the channel releases the lock. */
     private FileChannel lockState() throws IOException {
-        FileChannel channel = FileChannel.open(stateDirectory.resolve("cluster.lock"), CREATE, WRITE);
+        FileChannel channel = FileChannel.open(getStateLockFile(), CREATE, WRITE);
         channel.lock();
         return channel;
     }
@@ -154,11 +229,10 @@ public final class LocalCluster {
     }
 
     /** The nodes' HTTP ports come first, in the order of the nodes, then their RPC ports, then the Flight ports. */
-    private List<NodeEntry> planNodes(ClusterOptions options) throws IOException {
+    private List<NodeEntry> planNodes(ClusterOptions options, List<String> workerIds) {
         int nodeCount = Stream.of(Role.values()).mapToInt(options::countNodes).sum();
         List<Integer> ports =
                 Ports.choosePorts(options.firstPort(), 2 * nodeCount + options.countNodes(Role.COORDINATOR));
-        List<String> workerIds = chooseWorkerIds(options.workerCount());
         List<NodeEntry> nodes = new ArrayList<>();
         for (Role role : Role.values()) {
             for (int index = 0; index < options.countNodes(role); index++) {
@@ -175,34 +249,35 @@ public final class LocalCluster {
             ClusterOptions options, String id, Role role, int httpPort, int rpcPort, @Nullable Integer flightPort) {
         Path caFile = options.getCaFile();
         return new NodeEntry(
-                id,
-                role,
-                0,
-                URI.create((caFile == null ? "http://" : "https://") + HOST + ":" + httpPort),
-                flightPort == null
-                        ? null
-                        : URI.create((caFile == null ? "grpc://" : "grpc+tls://") + HOST + ":" + flightPort),
-                stateDirectory.resolve("nodes", id).toString(),
-                HOST + ":" + rpcPort,
-                stateDirectory.resolve("logs", id + ".log").toString(),
-                caFile == null ? null : caFile.toString());
+                        id,
+                        role,
+                        0,
+                        URI.create((caFile == null ? "http://" : "https://") + HOST + ":" + httpPort),
+                        flightPort == null
+                                ? null
+                                : URI.create((caFile == null ? "grpc://" : "grpc+tls://") + HOST + ":" + flightPort),
+                        "",
+                        HOST + ":" + rpcPort,
+                        "",
+                        caFile == null ? null : caFile.toString())
+                .withStateDirectory(stateDirectory);
     }
 
     /** The workers in {@code cluster.json} come first, because they have the files, and then the lowest unused ids. */
-    private List<String> chooseWorkerIds(int count) throws IOException {
+    private List<String> chooseWorkerIds(int count, Set<String> drainedIds) throws IOException {
         List<NodeEntry> workers = ClusterState.existsIn(stateDirectory)
                 ? ClusterState.read(stateDirectory).getNodes(Role.WORKER)
                 : List.of();
         return Stream.concat(
                         workers.stream().map(NodeEntry::id),
-                        IntStream.range(0, count).mapToObj(Role.WORKER::createId))
+                        IntStream.range(0, count + drainedIds.size()).mapToObj(Role.WORKER::createId))
+                .filter(id -> !drainedIds.contains(id))
                 .distinct()
                 .limit(count)
                 .toList();
     }
 
-    private List<String> importTables(ClusterState cluster) throws IOException {
-
+    private List<String> importTables(ClusterState cluster, Map<String, Path> previousDirectories) throws IOException {
         ClusterOptions options = cluster.options();
         Set<String> skippedNames = options.lookupTables().stream()
                 .map(table -> table.split(":", 2)[0])
@@ -211,13 +286,13 @@ public final class LocalCluster {
                 .get(LookupSettings.REDIS_FILE)
                 .map(RedisConfiguration::read)
                 .ifPresent(redis -> redis.tables().forEach(table -> skippedNames.add(table.name())));
-        if (Path.of(options.dataDirectory()).equals(stateDirectory.getParent())) {
-            skippedNames.add(stateDirectory.getFileName().toString());
-        }
+        ClusterState previous = ClusterState.existsIn(stateDirectory) ? ClusterState.read(stateDirectory) : cluster;
         return new LocalImport(
                         mapDirectories(cluster, Role.WORKER),
                         mapDirectories(cluster, Role.COORDINATOR),
                         options.replicaCount())
+                .setPreviousCluster(previousDirectories, previous.options().replicaCount())
+                .setExcludedPath(stateDirectory)
                 .setClusteringKeys(options.clusteringKeys())
                 .importTables(Path.of(options.dataDirectory()), skippedNames);
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.net.PercentEscaper;
 import dev.zaffre.common.NodeAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,19 @@ public record NodeEntry(
 
     NodeEntry withPid(long newPid) {
         return new NodeEntry(id, role, newPid, httpUrl, flightUrl, directory, rpcAddress, logFile, caFile);
+    }
+
+    NodeEntry withStateDirectory(Path stateDirectory) {
+        return new NodeEntry(
+                id,
+                role,
+                pid,
+                httpUrl,
+                flightUrl,
+                stateDirectory.resolve("nodes", id).toString(),
+                rpcAddress,
+                stateDirectory.resolve("logs", id + ".log").toString(),
+                caFile);
     }
 
     List<Integer> listPorts() {

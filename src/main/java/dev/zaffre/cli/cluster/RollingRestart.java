@@ -11,6 +11,7 @@ public final class RollingRestart {
     /** Sends SIGTERM to each worker once the previous one serves again. */
     public static void restartWorkers(Path stateDirectory) throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(stateDirectory);
+        cluster.requireSecret();
         for (NodeEntry worker : ClusterState.read(stateDirectory).getNodes(Role.WORKER)) {
             new NodeProcess(worker).shutDown(Fault.SHUTDOWN_TIMEOUT);
             cluster.restartNode(worker.id());
