@@ -2,6 +2,7 @@ package dev.zaffre.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import dev.zaffre.catalog.Envelope.ApplyRequest;
 import dev.zaffre.catalog.Envelope.ApplyResponse;
 import dev.zaffre.catalog.Envelope.ClientMessage;
@@ -31,6 +32,9 @@ public final class CatalogClient {
     public interface VersionListener {
         /** Must not block. The future completes once new statements use {@code version} or a later one of its history. */
         CompletableFuture<?> applyVersion(long historyId, CatalogVersion version);
+
+        /** Must not block. The next versions are of another branch, so their generations may be lower. */
+        void discardVersions();
     }
 
     /** The outcome of {@link #commitValue}. {@code confirmation} completes once every lease holder uses that version. */
@@ -39,6 +43,7 @@ public final class CatalogClient {
     private final CatalogNode node;
     private final Environment environment;
     private final VersionListener listener;
+    private final Predicate<CatalogVersion> hasTables;
     private final LogClient log;
     private final LeaseManager leases;
     private final Confirmations confirmations;
@@ -49,12 +54,18 @@ public final class CatalogClient {
      * Creates a client, which is idle until {@link #start}.
      *
      * @param isDrained tells by its id whether a node must not be a voter
+     * @param hasTables tells whether the commit of a version ends the provisional state of a new cluster
      * @param isSoleCoordinator whether the node was started without the address of another coordinator
      */
     public CatalogClient(
-            CatalogNode node, VersionListener listener, Predicate<String> isDrained, boolean isSoleCoordinator) {
+            CatalogNode node,
+            VersionListener listener,
+            Predicate<String> isDrained,
+            Predicate<CatalogVersion> hasTables,
+            boolean isSoleCoordinator) {
         this.node = node;
         this.listener = listener;
+        this.hasTables = hasTables;
         environment = node.getEnvironment();
         log = new LogClient(node);
         leases = new LeaseManager(node, log, this::applyVersion, isSoleCoordinator);
@@ -71,11 +82,17 @@ public final class CatalogClient {
     }
 
     public boolean hasLease() {
-        return leases.hasLease();
+        return leases.hasLease() && !isOutnumbered();
     }
 
     /** Explains why there may be no quorum, and what an operator can do. */
     public String describeVoters() {
+        Set<String> divergedIds = node.getBranches().listDivergedIds();
+        if (!divergedIds.isEmpty()) {
+            return "the catalog of " + Iterables.limit(divergedIds, 10) + " has diverged from that of "
+                    + node.getSelf().id()
+                    + " through a recovery or a copy. Stop the nodes whose changes to discard, delete their tables/catalog files, and start them";
+        }
         List<String> voterIds = node.listVoterIds();
         List<String> missingIds =
                 voterIds.stream().filter(id -> !node.isResponsive(id)).toList();
@@ -156,11 +173,12 @@ public final class CatalogClient {
     /**
      * Continues without the unresponsive nodes, which must have stopped. With a quorum, it only removes their unlimited
      * leases. Without one, it replaces the voters, and the result is true: commits that only they had are lost.
+     * That takes the logs of half of the voters, unless {@code abandonedIds} names every absent one.
      */
-    public CompletableFuture<Boolean> recoverCluster() {
+    public CompletableFuture<Boolean> recoverCluster(Set<String> abandonedIds) {
         return runOnNodeThread(() -> log.updateState(QUORUM_PROBE_TIMEOUT, this::removeAbandonedLeases)
                 .thenApply(_ -> false)
-                .exceptionallyCompose(_ -> forceRecovery().thenApply(_ -> true)));
+                .exceptionallyCompose(_ -> forceRecovery(abandonedIds).thenApply(_ -> true)));
     }
 
     void receiveMessage(String senderId, ClientMessage message) {
@@ -169,19 +187,31 @@ public final class CatalogClient {
             case ApplyRequest(CatalogVersion version) -> acknowledgeVersion(senderId, version);
             case ApplyResponse(long generation) -> confirmations.recordAppliedGeneration(senderId, generation);
             case RecoveryResponse response -> {
-                if (recovery != null) {
-                    recovery.addResponse(senderId, response);
+                // An earlier release has no fence, and would answer the cancellation.
+                if ((recovery == null || !recovery.tryAddResponse(senderId, response)) && response.recoveryId() != 0) {
+                    node.sendMessage(senderId, new Envelope.RecoveryRequest(response.recoveryId(), true));
                 }
             }
         }
     }
 
-    void invalidateLease() {
+    void discardHistory() {
         leases.invalidateLease();
+        listener.discardVersions();
     }
 
     void handleNewGroup() {
         log.restartUpdates();
+    }
+
+    /** Returns whether at least half of the nodes in contact are on other branches, which may have confirmed changes. */
+    private boolean isOutnumbered() {
+        Set<String> divergedIds = node.getBranches().listDivergedIds();
+        return !divergedIds.isEmpty()
+                && divergedIds.size()
+                        >= node.getPeers().listResponsiveMembers().stream()
+                                .filter(member -> !divergedIds.contains(member.id()))
+                                .count();
     }
 
     /** A holder that cannot apply the version gives up its lease, so the writer need not wait for the expiry. */
@@ -201,10 +231,15 @@ public final class CatalogClient {
         return listener.applyVersion(requireNonNull(node.findGroup()).id().historyId(), version);
     }
 
-    /** The first commit starts a new group, whose id tells every node that the cluster is no longer provisional. */
+    /** The first table starts a new group, whose id tells every node that the cluster is no longer provisional. */
     private LogState endProvisionalGroup(LogState state) {
         VoterGroup group = node.findGroup();
-        return group != null && group.id().isProvisional() ? state.withNextVoters(group.voters()) : state;
+        if (group == null || !group.id().isProvisional()) {
+            return state;
+        }
+        return hasTables.test(state.version())
+                ? state.withProvisional(false).withNextVoters(group.voters())
+                : state.withProvisional(true);
     }
 
     private LogState removeAbandonedLeases(LogState state) {
@@ -216,13 +251,13 @@ public final class CatalogClient {
                 .orElse(state);
     }
 
-    private CompletableFuture<VoterGroup> forceRecovery() {
+    private CompletableFuture<VoterGroup> forceRecovery(Set<String> abandonedIds) {
         VoterGroup group = node.findGroup();
         if (group == null) {
             throw new ZaffreException(ErrorCode.INVALID_REQUEST, "No connected node has a catalog to recover");
         }
         if (recovery == null || recovery.getResult().isDone()) {
-            recovery = new ForcedRecovery(node, group, voters);
+            recovery = new ForcedRecovery(node, group, voters, abandonedIds);
         }
         return recovery.getResult();
     }

@@ -12,8 +12,10 @@ import dev.zaffre.common.Metrics;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +35,18 @@ public final class CatalogNode {
     /** Voters and lease holders exchange heartbeats at each tick; coordinators and other workers at every fourth. */
     private static final int TICKS_PER_DISCOVERY = 4;
 
+    /** The {@link ForcedRecovery} that has read this node's log. */
+    private record Fence(String coordinatorId, long recoveryId) {}
+
     private final Member self;
     private final Environment environment;
     private final @Nullable Long requiredClusterId;
     private final PeerDirectory peers;
+    private final BranchTracker branches;
+
+    /** The groups that this process has left. It has forgotten its votes in them, so it never returns. */
+    private final Set<Long> formerFingerprints = new HashSet<>();
+
     private volatile @Nullable VoterGroup group;
 
     /** The newest state that this node knows to be committed. Only coordinators follow every change. */
@@ -44,6 +54,7 @@ public final class CatalogNode {
 
     private @Nullable Voter voter;
     private @Nullable CatalogClient client;
+    private @Nullable Fence fence;
     private long tickCount;
     private volatile boolean isLeader;
 
@@ -53,6 +64,7 @@ public final class CatalogNode {
         this.environment = environment;
         this.requiredClusterId = requiredClusterId;
         peers = new PeerDirectory(self);
+        branches = new BranchTracker(environment, peers);
         if (stored != null) {
             enterGroup(stored.group(), stored.log());
         }
@@ -118,6 +130,10 @@ public final class CatalogNode {
         return peers;
     }
 
+    BranchTracker getBranches() {
+        return branches;
+    }
+
     LogState getCommittedState() {
         return committedState;
     }
@@ -149,27 +165,85 @@ public final class CatalogNode {
     void announceGroup(VoterGroup next) {
         Set<String> recipientIds = new TreeSet<>(next.listVoterIds());
         peers.listResponsiveMembers().forEach(member -> recipientIds.add(member.id()));
-        adoptGroup(next, recipientIds);
+        if (mayAdopt(next.id())) {
+            adoptBranch(
+                    Branch.of(next, next.initialState().version(), 0, next.id().epoch() == 0), recipientIds);
+        }
     }
 
     void receiveMessage(Envelope envelope) {
         Member sender = envelope.sender();
-        if (envelope.body() instanceof GroupUpdate(VoterGroup next)) {
-            adoptGroup(next, next.listVoterIds().contains(self.id()) ? next.listVoterIds() : List.of());
+        if (envelope.body() instanceof GroupUpdate update && !isFromOwnGroup(envelope)) {
+            receiveGroupUpdate(sender, update);
         }
         VoterGroup current = group;
         GroupId senderGroupId = envelope.groupId();
-        if (Objects.equals(senderGroupId, findGroupId())) {
+        if (isFromOwnGroup(envelope)) {
+            if (envelope.status() != null) {
+                branches.recordStatus(sender.id(), envelope.status());
+            }
             if (peers.recordContact(sender)) {
                 sendMessage(sender.id(), new Heartbeat());
                 ensureVoterRunning();
             }
             dispatchMessage(envelope);
-        } else if (current != null && current.id().supersedes(senderGroupId)) {
-            sendMessage(sender.id(), new GroupUpdate(current));
+        } else if (current != null
+                && (isOfOwnCluster(senderGroupId) || current.id().supersedes(senderGroupId))) {
+            if (!(envelope.body() instanceof GroupUpdate update) || update.requestsReply()) {
+                sendMessage(
+                        sender.id(), GroupUpdate.of(createBranch(current), !(envelope.body() instanceof GroupUpdate)));
+            }
         } else if (senderGroupId != null && mayAdopt(senderGroupId)) {
             sendMessage(sender.id(), new Heartbeat());
         }
+    }
+
+    private boolean isFromOwnGroup(Envelope envelope) {
+        VoterGroup current = group;
+        NodeStatus status = envelope.status();
+        return Objects.equals(envelope.groupId(), findGroupId())
+                && (current == null || status == null || status.fingerprint() == current.computeFingerprint());
+    }
+
+    /** Returns whether {@code id} and this node's group are of one cluster, and neither is provisional. */
+    private boolean isOfOwnCluster(@Nullable GroupId id) {
+        GroupId ownId = findGroupId();
+        return id != null
+                && ownId != null
+                && id.clusterId() == ownId.clusterId()
+                && !id.isProvisional()
+                && !ownId.isProvisional();
+    }
+
+    private void receiveGroupUpdate(Member sender, GroupUpdate update) {
+        Branch other = update.toBranch();
+        VoterGroup next = other.group();
+        List<String> recipientIds = next.listVoterIds().contains(self.id()) ? next.listVoterIds() : List.of();
+        if (!isOfOwnCluster(next.id())) {
+            if (mayAdopt(next.id())) {
+                adoptBranch(other, recipientIds);
+            }
+            return;
+        }
+        Branch own = createBranch(Objects.requireNonNull(group));
+        if (own.includes(other)) {
+            return;
+        }
+        Optional<Branch> selected = fence != null && other.includes(own)
+                ? Optional.of(other)
+                : branches.selectBranch(self, own, sender, other);
+        if (selected.isPresent() && !formerFingerprints.contains(next.computeFingerprint())) {
+            adoptBranch(selected.get(), recipientIds);
+        } else {
+            branches.recordDivergedNode(sender, next);
+        }
+    }
+
+    private Branch createBranch(VoterGroup current) {
+        CatalogVersion committed = committedState.version();
+        CatalogVersion stored = voter == null ? committed : voter.getLastVersion();
+        branches.recordStatus(self.id(), createStatus(current));
+        return branches.createBranch(current, stored.generation() > committed.generation() ? stored : committed);
     }
 
     private void dispatchMessage(Envelope envelope) {
@@ -182,11 +256,41 @@ public final class CatalogNode {
             voter.serveRequest(senderId, request);
         } else if (body instanceof LogResponse response && !response.clientId().equals(self.id())) {
             sendMessage(response.clientId(), response);
-        } else if (body instanceof RecoveryRequest) {
-            sendMessage(
-                    senderId, new RecoveryResponse(voter == null ? null : voter.findLog(), committedState.version()));
+        } else if (body instanceof RecoveryRequest request) {
+            receiveRecoveryRequest(new Fence(senderId, request.recoveryId()), request.isCancellation());
         } else if (body instanceof ClientMessage message && client != null) {
             client.receiveMessage(senderId, message);
+        }
+    }
+
+    /** A node serves one recovery at a time, so that two cannot both continue from its log. */
+    private void receiveRecoveryRequest(Fence requested, boolean isCancellation) {
+        if (isCancellation) {
+            if (requested.equals(fence)) {
+                setFence(null);
+            }
+        } else if (fence == null
+                || fence.coordinatorId().equals(requested.coordinatorId())
+                || !peers.isResponsive(fence.coordinatorId())) {
+            setFence(requested);
+        }
+    }
+
+    private void setFence(@Nullable Fence next) {
+        fence = next;
+        if (voter != null) {
+            voter.setFenced(next != null);
+        }
+        answerRecovery();
+    }
+
+    /** A fence has no timeout. The response is repeated, and its coordinator cancels a recovery that has ended. */
+    private void answerRecovery() {
+        if (fence != null) {
+            sendMessage(
+                    fence.coordinatorId(),
+                    new RecoveryResponse(
+                            voter == null ? null : voter.findLog(), committedState.version(), fence.recoveryId()));
         }
     }
 
@@ -195,25 +299,38 @@ public final class CatalogNode {
     }
 
     /** {@code recipientIds} get the group before any message of its election. */
-    private void adoptGroup(VoterGroup next, Collection<String> recipientIds) {
-        if (!mayAdopt(next.id())) {
-            return;
+    private void adoptBranch(Branch branch, Collection<String> recipientIds) {
+        VoterGroup next = branch.group();
+        boolean hasDiverged =
+                isOfOwnCluster(next.id()) && !branch.includes(createBranch(Objects.requireNonNull(group)));
+        if (hasDiverged) {
+            try {
+                environment.retainFiles();
+            } catch (IOException e) {
+                LOGGER.warn("Cannot leave a diverged catalog yet: {}", e.toString());
+                return;
+            }
+            LOGGER.warn("The catalog of this node has diverged, and is replaced by that of {}", next.listVoterIds());
         }
         GroupId previousId = findGroupId();
         if (!next.listVoterIds().equals(listVoterIds())) {
             LOGGER.info("The voters of the catalog are {}", next.listVoterIds());
         }
         // Without a log, a voter shows that it has lost its disk. If all have, the group's commits are unknown.
-        boolean hasKeptDisk =
-                previousId != null && previousId.clusterId() == next.id().clusterId();
+        boolean hasKeptDisk = !hasDiverged
+                && previousId != null
+                && previousId.clusterId() == next.id().clusterId();
         VoterLog log = hasKeptDisk || next.voters().contains(self) ? VoterLog.createEmpty(next) : null;
         // The lease of another history must end before any thread can see the new group.
         if (client != null
-                && (previousId == null || previousId.historyId() != next.id().historyId())) {
-            client.invalidateLease();
+                && (hasDiverged
+                        || previousId == null
+                        || previousId.historyId() != next.id().historyId())) {
+            client.discardHistory();
         }
         enterGroup(next, log);
-        recipientIds.forEach(id -> sendMessage(id, new GroupUpdate(next)));
+        branches.enterBranch(branch);
+        recipientIds.forEach(id -> sendMessage(id, GroupUpdate.of(branch, false)));
         try {
             environment.writeGroup(new StoredGroup(next, log));
         } catch (IOException e) {
@@ -231,7 +348,11 @@ public final class CatalogNode {
         if (voter != null) {
             voter.stop();
         }
+        if (group != null) {
+            formerFingerprints.add(group.computeFingerprint());
+        }
         group = next;
+        fence = null;
         committedState = next.initialState();
         voter = next.listVoterIds().contains(self.id()) ? new Voter(this, next, log) : null;
     }
@@ -254,7 +375,12 @@ public final class CatalogNode {
         }
         recipientIds.remove(self.id());
         recipientIds.forEach(id -> sendMessage(id, new Heartbeat()));
+        branches.removeSilentNodes();
+        answerRecovery();
         ensureVoterRunning();
+        if (voter != null && branches.isGroupContested()) {
+            voter.proposeSuccessor();
+        }
     }
 
     private void ensureVoterRunning() {
@@ -269,6 +395,20 @@ public final class CatalogNode {
     }
 
     private Envelope createEnvelope(Body body) {
-        return new Envelope(self, findGroupId(), voter == null ? Set.of() : voter.getRestartIds(), body);
+        VoterGroup current = group;
+        return new Envelope(
+                self,
+                findGroupId(),
+                voter == null ? Set.of() : voter.getRestartIds(),
+                body,
+                current == null ? null : createStatus(current));
+    }
+
+    private NodeStatus createStatus(VoterGroup current) {
+        return new NodeStatus(
+                current.computeFingerprint(),
+                voter != null && voter.findLeaderId() != null,
+                branches.isGroupContested(),
+                committedState.version().generation());
     }
 }

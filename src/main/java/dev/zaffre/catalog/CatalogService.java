@@ -35,6 +35,9 @@ public final class CatalogService implements AutoCloseable {
 
         /** Replaces the file atomically and durably. */
         void writeGroup(StoredGroup stored) throws IOException;
+
+        /** See {@link Environment#retainFiles}. */
+        void retainFiles() throws IOException;
     }
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
@@ -118,6 +121,11 @@ public final class CatalogService implements AutoCloseable {
             } catch (UncheckedIOException e) {
                 throw e.getCause();
             }
+        }
+
+        @Override
+        public void retainFiles() throws IOException {
+            file.retainFiles();
         }
 
         private static void runTask(Runnable task) {

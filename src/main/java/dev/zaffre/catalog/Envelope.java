@@ -1,15 +1,23 @@
 package dev.zaffre.catalog;
 
+import dev.zaffre.transport.codec.Ignorable;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A message between two {@link CatalogNode}s.
  *
- * @param groupId the sender's group; nodes of different groups only help each other to the newer one
+ * @param groupId the sender's group; nodes of different groups only compare their {@link Branch}es
  * @param restartIds the incarnations of the restarted voters that the sender knows in this group; see {@link Voter}
+ * @param status absent if the sender has no group, or runs an earlier release
  */
-record Envelope(Member sender, @Nullable GroupId groupId, Set<Long> restartIds, Body body) {
+record Envelope(
+        Member sender,
+        @Nullable GroupId groupId,
+        Set<Long> restartIds,
+        Body body,
+        @Ignorable @Nullable NodeStatus status) {
     sealed interface Body {}
 
     /** A message from one voter to another. */
@@ -20,7 +28,31 @@ record Envelope(Member sender, @Nullable GroupId groupId, Set<Long> restartIds, 
 
     record Heartbeat() implements Body {}
 
-    record GroupUpdate(VoterGroup group) implements Body {}
+    /** The sender's {@link Branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own. */
+    record GroupUpdate(
+            VoterGroup group,
+            @Ignorable @Nullable CatalogVersion lastVersion,
+            @Ignorable long committedGeneration,
+            @Ignorable boolean isUnproven,
+            @Ignorable boolean requestsReply)
+            implements Body {
+        static GroupUpdate of(Branch branch, boolean requestsReply) {
+            return new GroupUpdate(
+                    branch.group(),
+                    branch.lastVersion(),
+                    branch.committedGeneration(),
+                    branch.isUnproven(),
+                    requestsReply);
+        }
+
+        Branch toBranch() {
+            return new Branch(
+                    group,
+                    Objects.requireNonNullElse(lastVersion, group.initialState().version()),
+                    committedGeneration,
+                    isUnproven);
+        }
+    }
 
     /** See {@link RaftCodec}. */
     record RaftPacket(int typeIndex, String json) implements VoterMessage {}
@@ -40,8 +72,12 @@ record Envelope(Member sender, @Nullable GroupId groupId, Set<Long> restartIds, 
 
     record ApplyResponse(long generation) implements ClientMessage {}
 
-    /** Asks a node for what it knows, for a forced recovery. */
-    record RecoveryRequest() implements Body {}
+    /** Fences a node for a {@link ForcedRecovery} and asks for what it knows, or else ends that fence. */
+    record RecoveryRequest(
+            @Ignorable long recoveryId, @Ignorable boolean isCancellation) implements Body {}
 
-    record RecoveryResponse(@Nullable VoterLog log, CatalogVersion committedVersion) implements ClientMessage {}
+    record RecoveryResponse(
+            @Nullable VoterLog log,
+            CatalogVersion committedVersion,
+            @Ignorable long recoveryId) implements ClientMessage {}
 }

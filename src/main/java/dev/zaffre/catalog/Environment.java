@@ -27,4 +27,7 @@ interface Environment extends Executor {
 
     /** Replaces the stored group atomically and durably. */
     void writeGroup(StoredGroup stored) throws IOException;
+
+    /** Durably protects the node's files from deletion by a catalog that does not know them. */
+    void retainFiles() throws IOException;
 }

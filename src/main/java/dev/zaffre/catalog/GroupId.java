@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Identifies and orders the {@link VoterGroup}s of a cluster.
  *
- * @param era 0 while the cluster is provisional, which ends with its first commit; it then grows with each group that
+ * @param era 0 while the cluster is provisional, which ends with its first table; it then grows with each group that
  *     no quorum has chosen, as in a forced recovery
  * @param historyId drawn at random whenever a group may lack earlier commits
  * @param epoch counts the changes of the voters within the era

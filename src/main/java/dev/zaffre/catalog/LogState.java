@@ -1,5 +1,6 @@
 package dev.zaffre.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import dev.zaffre.common.Json;
@@ -14,13 +15,15 @@ import java.util.Map;
  * @param leases by coordinator id
  * @param lastCommitIds by coordinator id; they tell a writer that lost a response whether its commit took effect
  * @param nextVoters if not empty, this is the group's final state, and these voters continue from it
+ * @param isProvisional whether the cluster is still {@linkplain GroupId#isProvisional provisional} although it has commits
  */
 record LogState(
         long sequence,
         CatalogVersion version,
         Map<String, Lease> leases,
         Map<String, Long> lastCommitIds,
-        List<Member> nextVoters) {
+        List<Member> nextVoters,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isProvisional) {
     /** The entry, or the query, that changes nothing. */
     static final String NO_OPERATION = "";
 
@@ -30,7 +33,7 @@ record LogState(
     }
 
     static LogState of(CatalogVersion version) {
-        return new LogState(0, version, Map.of(), Map.of(), List.of());
+        return new LogState(0, version, Map.of(), Map.of(), List.of(), false);
     }
 
     static LogState decode(String text) {
@@ -54,28 +57,46 @@ record LogState(
     }
 
     LogState withNextSequence() {
-        return new LogState(sequence + 1, version, leases, lastCommitIds, nextVoters);
+        return new LogState(sequence + 1, version, leases, lastCommitIds, nextVoters, isProvisional);
     }
 
     LogState withValue(String value, String writerId, long commitId) {
         Map<String, Long> commitIds = new HashMap<>(lastCommitIds);
         commitIds.put(writerId, commitId);
         return new LogState(
-                sequence, new CatalogVersion(version.generation() + 1, value), leases, commitIds, nextVoters);
+                sequence,
+                new CatalogVersion(version.generation() + 1, value),
+                leases,
+                commitIds,
+                nextVoters,
+                isProvisional);
     }
 
     LogState withLease(String holderId, long incarnation, Lease.Kind kind) {
         Map<String, Lease> nextLeases = new HashMap<>(leases);
         nextLeases.put(holderId, new Lease(incarnation, kind, sequence + 1));
-        return new LogState(sequence, version, nextLeases, lastCommitIds, nextVoters);
+        return new LogState(sequence, version, nextLeases, lastCommitIds, nextVoters, isProvisional);
     }
 
     LogState withoutLease(String holderId) {
         return new LogState(
-                sequence, version, Maps.filterKeys(leases, id -> !id.equals(holderId)), lastCommitIds, nextVoters);
+                sequence,
+                version,
+                Maps.filterKeys(leases, id -> !id.equals(holderId)),
+                lastCommitIds,
+                nextVoters,
+                isProvisional);
     }
 
     LogState withNextVoters(List<Member> voters) {
-        return new LogState(sequence, version, leases, lastCommitIds, voters);
+        return new LogState(sequence, version, leases, lastCommitIds, voters, isProvisional);
+    }
+
+    LogState withVersion(CatalogVersion newVersion) {
+        return new LogState(sequence, newVersion, leases, lastCommitIds, nextVoters, isProvisional);
+    }
+
+    LogState withProvisional(boolean staysProvisional) {
+        return new LogState(sequence, version, leases, lastCommitIds, nextVoters, staysProvisional);
     }
 }

@@ -3,6 +3,7 @@ package dev.zaffre.catalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
@@ -37,6 +38,11 @@ final class PeerDirectory {
     boolean recordContact(Member member) {
         Contact previous = contactsById.put(member.id(), new Contact(member, time));
         return previous == null || !previous.member().equals(member);
+    }
+
+    /** Returns the process that sent the node's last message. */
+    Optional<Member> findMember(String nodeId) {
+        return Optional.ofNullable(contactsById.get(nodeId)).map(Contact::member);
     }
 
     /** Returns the time since the node's last message, or since this node's start. */

@@ -147,7 +147,11 @@ final class RaftReplica {
         private void setState(LogState next) {
             state = next;
             if (next.isFinal()) {
-                environment.execute(() -> node.announceGroup(group.createSuccessor(next)));
+                environment.execute(() -> {
+                    if (group.equals(node.findGroup())) {
+                        node.announceGroup(group.createSuccessor(next));
+                    }
+                });
             }
         }
     }

@@ -47,11 +47,18 @@ final class Voter {
     private @Nullable RaftPacket deferredPacket;
 
     private boolean hasWriteFailed;
+    private boolean isFenced;
+
+    /** Decoding a log takes longer than sending a message. */
+    private @Nullable VoterLog decodedLog;
+
+    private CatalogVersion lastVersion;
 
     Voter(CatalogNode node, VoterGroup group, @Nullable VoterLog storedLog) {
         this.node = node;
         this.group = group;
         this.storedLog = storedLog;
+        lastVersion = group.initialState().version();
         ownId = node.getSelf().id();
         hasRestarted = !group.voters().contains(node.getSelf());
         if (hasRestarted) {
@@ -68,12 +75,40 @@ final class Voter {
         return replica != null ? replica.getDurableLog() : storedLog;
     }
 
+    /** Returns the newest version in the durable log, committed or not. */
+    CatalogVersion getLastVersion() {
+        VoterLog log = findLog();
+        if (log != null && !log.equals(decodedLog)) {
+            decodedLog = log;
+            lastVersion = log.computeLastState().version();
+        }
+        return lastVersion;
+    }
+
+    @Nullable
+    String findLeaderId() {
+        return replica == null || isFenced || replica.hasFailed() ? null : replica.findLeaderId();
+    }
+
     boolean isLeader() {
-        return replica != null && ownId.equals(replica.findLeaderId());
+        return ownId.equals(findLeaderId());
+    }
+
+    /** A fenced voter neither votes nor acknowledges, so its log stays as it is. */
+    void setFenced(boolean shouldFence) {
+        if (shouldFence) {
+            stop();
+        } else if (isFenced && replica != null) {
+            restartReplica(replica, false);
+        }
+        isFenced = shouldFence;
     }
 
     /** Starts the replica, or repeats the step that it waits for. */
     void ensureRunning() {
+        if (isFenced) {
+            return;
+        }
         if (replica == null && !tryStartReplica()) {
             group.listVoterIds().stream()
                     .filter(id -> !id.equals(ownId))
@@ -85,6 +120,9 @@ final class Voter {
 
     /** Takes every message of another voter of the group. */
     void receiveMessage(Envelope envelope) {
+        if (isFenced) {
+            return;
+        }
         String senderId = envelope.sender().id();
         if (restartIds.addAll(envelope.restartIds())) {
             discardResponses();
@@ -107,7 +145,7 @@ final class Voter {
     }
 
     void serveRequest(String senderId, LogRequest request) {
-        String leaderId = replica == null ? null : replica.findLeaderId();
+        String leaderId = findLeaderId();
         if (replica != null && ownId.equals(leaderId)) {
             // The client repeats a request that fails.
             var _ = replica.runOperation(request.requestId(), request.operation())
@@ -116,6 +154,20 @@ final class Voter {
         } else if (leaderId != null && request.mayForward()) {
             node.sendMessage(
                     leaderId, new LogRequest(request.clientId(), request.requestId(), request.operation(), false));
+        }
+    }
+
+    /** On the leader, tries to end the group in favor of one with the same voters. It needs no coordinator. */
+    void proposeSuccessor() {
+        if (replica != null && isLeader()) {
+            List<Member> voters = group.voters().stream()
+                    .map(voter -> node.getPeers().findMember(voter.id()).orElse(voter))
+                    .toList();
+            LogState next = replica.getDurableLog()
+                    .computeLastState()
+                    .withNextVoters(voters)
+                    .withNextSequence();
+            var _ = replica.runOperation(node.getSelf().incarnation(), next.encode());
         }
     }
 

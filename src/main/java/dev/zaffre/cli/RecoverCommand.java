@@ -4,10 +4,13 @@ import dev.zaffre.storage.CatalogAdministration;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "recover",
@@ -21,10 +24,21 @@ final class RecoverCommand implements Callable<Integer> {
     @Mixin
     WriterOption coordinator;
 
+    @Option(
+            names = "--abandon",
+            split = ",",
+            paramLabel = "ID",
+            description = "Voters whose disks are lost. Required if fewer than half of the voters respond.")
+    Set<String> abandonedIds = new HashSet<>();
+
     @Override
     public Integer call() throws IOException {
-        CatalogAdministration.Recovery recovery =
-                coordinator.call(CatalogAdministration.RECOVER_CLUSTER, Empty.INSTANCE, TIMEOUT);
+        CatalogAdministration.Recovery recovery = abandonedIds.isEmpty()
+                ? coordinator.call(CatalogAdministration.RECOVER_CLUSTER, Empty.INSTANCE, TIMEOUT)
+                : coordinator.call(
+                        CatalogAdministration.ABANDON_VOTERS,
+                        new CatalogAdministration.AbandonedVoters(abandonedIds),
+                        TIMEOUT);
         System.out.println(
                 recovery.isForced()
                         ? "Recovered the newest catalog of the running nodes. Check its tables with 'zaffre table list'."

@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.zaffre.catalog.CatalogClient;
@@ -14,8 +15,10 @@ import dev.zaffre.storage.replica.BlobStore;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,9 @@ import org.slf4j.LoggerFactory;
 /** Loads each committed version of the catalog on a coordinator, and each proposed one in advance. Thread-safe. */
 final class CatalogFollower implements CatalogClient.VersionListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogFollower.class);
+
+    /** For this long, a missing manifest fails the whole version, so that clients turn to another coordinator. */
+    private static final Duration MISSING_BLOB_TIMEOUT = Duration.ofSeconds(8);
 
     /** A version whose tables are current. */
     record LoadedVersion(long historyId, long generation, CatalogRoot root) {
@@ -54,6 +60,14 @@ final class CatalogFollower implements CatalogClient.VersionListener {
     private final AtomicReference<@Nullable Proposal> lastProposal = new AtomicReference<>();
     private volatile @Nullable String loadFailure;
 
+    /** Runs while a manifest blob is missing. Only the loader uses it. */
+    private final Stopwatch missingBlobTime = Stopwatch.createUnstarted();
+
+    /** Only the catalog's thread uses these two. */
+    private CompletableFuture<?> lastDiscard = CompletableFuture.completedFuture(null);
+
+    private CompletableFuture<?> lastRetry = CompletableFuture.completedFuture(null);
+
     CatalogFollower(CatalogService catalog, BlobStore blobs, TablePins pins, Holdings holdings, Executor executor) {
         this.catalog = catalog;
         this.blobs = blobs;
@@ -78,19 +92,74 @@ final class CatalogFollower implements CatalogClient.VersionListener {
 
     @Override
     public CompletableFuture<?> applyVersion(long historyId, CatalogVersion version) {
-        return hasLoaded(historyId, version)
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.runAsync(() -> loadVersion(historyId, version), loader);
+        if (!lastDiscard.isDone() || !hasLoaded(historyId, version)) {
+            return CompletableFuture.runAsync(() -> loadVersion(historyId, version), loader);
+        }
+        if (lastRetry.isDone() && !pins.getCurrent().getUnloadedNames().isEmpty()) {
+            lastRetry = CompletableFuture.runAsync(this::retryMissingBlobs, loader);
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void discardVersions() {
+        lastDiscard = CompletableFuture.runAsync(() -> loaded = null, loader);
+    }
+
+    /** Throws unless every table that {@code state} changes can be loaded. This node has their blobs. */
+    void verifyTables(TableSet current, CatalogState state) throws IOException {
+        TableSet proposed = loadProposal(current, state);
+        CatalogState base = current.getState();
+        for (String name : proposed.getUnloadedNames()) {
+            // A drain cannot move files that it does not know.
+            if (!Objects.equals(
+                            state.blobIdsByTable().get(name),
+                            base.blobIdsByTable().get(name))
+                    || !base.drainedWorkerIds().containsAll(state.drainedWorkerIds())) {
+                throw new ZaffreException(
+                        ErrorCode.DATA_CORRUPT,
+                        "Nothing was changed. "
+                                + proposed.findTable(name)
+                                        .orElseThrow()
+                                        .getManifest()
+                                        .schema()
+                                        .failure());
+            }
+        }
     }
 
     /** Loads the tables that {@code writer} is about to commit, and blocks until the {@link VersionPreparer} has ended. */
     void prepareTables(CatalogState state, Connection writer) throws IOException {
         TableSet current = pins.getCurrent();
         blobs.pullBlobs(Sets.difference(state.listBlobIds(), current.getState().listBlobIds()), writer);
-        TableSet proposed = current.advanceTo(state, blobs::readBlob);
-        lastProposal.set(new Proposal(current, proposed));
-        try (TableSnapshot snapshot = new TableSnapshot(pins, proposed)) {
+        try (TableSnapshot snapshot = new TableSnapshot(pins, loadProposal(current, state))) {
             preparer.prepareVersions(snapshot).handle((_, _) -> true).join();
+        }
+    }
+
+    private TableSet loadProposal(TableSet current, CatalogState state) throws IOException {
+        TableSet proposed =
+                advanceTables(current, state, !current.getUnloadedNames().isEmpty());
+        lastProposal.set(new Proposal(current, proposed));
+        return proposed;
+    }
+
+    private TableSet advanceTables(TableSet current, CatalogState state, boolean toleratesMissingBlobs)
+            throws IOException {
+        Proposal proposal = lastProposal.getAndSet(null);
+        return proposal != null
+                        && proposal.base().equals(current)
+                        && proposal.tables().getState().equals(state)
+                        && proposal.tables().getUnloadedNames().isEmpty()
+                ? proposal.tables()
+                : current.advanceTo(state, blobs::readBlob, toleratesMissingBlobs);
+    }
+
+    private void retryMissingBlobs() {
+        try {
+            activateTables(pins.getCurrent().getState());
+        } catch (IOException e) {
+            LOGGER.debug("A manifest is still missing", e);
         }
     }
 
@@ -114,15 +183,21 @@ final class CatalogFollower implements CatalogClient.VersionListener {
 
     private void activateTables(CatalogState state) throws IOException {
         TableSet current = pins.getCurrent();
-        if (!state.equals(current.getState())) {
+        if (state.equals(current.getState()) && !missingBlobTime.isRunning()) {
+            return;
+        }
+        try {
             blobs.fetchBlobs(state.listBlobIds(), this::listBlobSources);
-            Proposal proposal = lastProposal.getAndSet(null);
-            pins.setCurrent(
-                    proposal != null
-                                    && proposal.base().equals(current)
-                                    && proposal.tables().getState().equals(state)
-                            ? proposal.tables()
-                            : current.advanceTo(state, blobs::readBlob));
+            pins.setCurrent(advanceTables(current, state, false));
+            missingBlobTime.reset();
+        } catch (IOException e) {
+            if (!missingBlobTime.isRunning()) {
+                missingBlobTime.start();
+            }
+            if (missingBlobTime.elapsed().compareTo(MISSING_BLOB_TIMEOUT) < 0) {
+                throw e;
+            }
+            pins.setCurrent(advanceTables(current, state, true));
         }
     }
 

@@ -104,7 +104,8 @@ final class CatalogPublisher {
 
     /** See {@link CatalogChange#commitTable}. {@code checkPrecondition} runs just before the commit, and throws to prevent it. */
     boolean commitUpdate(long changeId, CatalogUpdate update, Runnable checkPrecondition) throws IOException {
-        CatalogState current = pins.getCurrent().getState();
+        TableSet tables = pins.getCurrent();
+        CatalogState current = tables.getState();
         if (update.conflictsWith(current)) {
             return commitIfOpen(changeId, _ -> Optional.empty());
         }
@@ -112,7 +113,9 @@ final class CatalogPublisher {
             blobs.writeBlob(blob);
         }
         List<String> workerIds = listKnownWorkerIds();
-        prepareCommit(current, update.applyTo(current, workerIds));
+        CatalogState proposed = update.applyTo(current, workerIds);
+        follower.verifyTables(tables, proposed);
+        prepareCommit(current, proposed);
         checkPrecondition.run();
         LOGGER.info("Committing the change {}", Long.toHexString(changeId));
         return commitIfOpen(

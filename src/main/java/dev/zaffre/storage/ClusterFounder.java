@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import dev.zaffre.catalog.CatalogClient;
 import dev.zaffre.catalog.CatalogService;
 import dev.zaffre.catalog.CatalogVersion;
+import dev.zaffre.catalog.ForcedRecovery;
 import dev.zaffre.catalog.Member;
 import dev.zaffre.catalog.VoterGroup;
 import dev.zaffre.catalog.VoterSelector;
@@ -41,7 +42,7 @@ import java.util.stream.Stream;
  * migration starts again or continues. Thread-safe.
  */
 final class ClusterFounder {
-    /** After this time, missing workers, and coordinators whose ports are closed, no longer delay the founding. */
+    /** After this time, coordinators whose ports are closed do not delay the founding, nor a minority of workers the migration. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(15);
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -54,11 +55,11 @@ final class ClusterFounder {
     private final BlobStore blobs;
     private final Holdings holdings;
     private final long startNanos = System.nanoTime();
-    /** Workers may warm up for longer than the grace period, so that of the founding starts with the first of them. */
+    /** The grace period of the founding starts once enough workers have connected. */
     private volatile long graceStartNanos = startNanos;
 
     private volatile String blocker =
-            "it has not joined a cluster. The first coordinator founds a new one once the other coordinators and a worker have connected";
+            "it has not joined a cluster. The first coordinator founds a new one once the other coordinators and coordinator.minimum_workers workers have connected";
 
     ClusterFounder(
             NodeOptions options,
@@ -89,8 +90,17 @@ final class ClusterFounder {
         return blocker;
     }
 
-    /** Blocks. With {@code isForced}, any coordinator founds the cluster, and waits for no node. */
-    synchronized void tryFoundCluster(boolean isForced) {
+    /** Blocks. */
+    void tryFoundCluster() {
+        tryFoundCluster(false, Set.of());
+    }
+
+    /** Founds the cluster on any coordinator, without a wait. See {@link CatalogClient#recoverCluster}. Blocks. */
+    void forceFounding(Set<String> abandonedIds) {
+        tryFoundCluster(true, abandonedIds);
+    }
+
+    private synchronized void tryFoundCluster(boolean isForced, Set<String> abandonedIds) {
         if (!isClusterUnknown()) {
             return;
         }
@@ -113,11 +123,21 @@ final class ClusterFounder {
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingLong(Format3Catalog::generation));
         if (newest.isPresent()) {
-            if (isForced || hasEnoughCatalogs(newest.get(), nodes, workerIds)) {
+            List<String> expectedIds = newest.get().workerIds();
+            List<String> holderIds = nodes.stream()
+                    .map(NodeDescription::nodeId)
+                    .filter(expectedIds::contains)
+                    .toList();
+            if (isForced && 2 * holderIds.size() <= expectedIds.size()) {
+                ForcedRecovery.requireAbandoned(expectedIds, workerIds, abandonedIds);
+            }
+            if (isForced || hasEnoughCatalogs(newest.get(), holderIds.size(), workerIds)) {
                 migrateCatalog(newest.get(), isForced);
             }
         } else if (listWorkersWithClusterId().isEmpty()
-                && (isForced || hasWaitedForNodes(peerCalls, workerIds.size()))) {
+                && (isForced
+                        ? workerIds.size() >= minimumWorkerCount
+                        : hasWaitedForNodes(peerCalls, workerIds.size()))) {
             long clusterId = ThreadLocalRandom.current().nextLong();
             client.foundCluster(VoterGroup.createFirst(clusterId, clusterId, selectVoters(), CatalogVersion.EMPTY))
                     .join();
@@ -139,7 +159,7 @@ final class ClusterFounder {
 
     /** A coordinator that times out may be running a cluster behind a partition. */
     private boolean hasWaitedForNodes(List<CompletableFuture<NodeDescription>> peerCalls, int workerCount) {
-        if (workerCount == 0) {
+        if (workerCount < Math.max(1, minimumWorkerCount)) {
             graceStartNanos = System.nanoTime();
             return false;
         }
@@ -147,19 +167,15 @@ final class ClusterFounder {
                 .filter(CompletableFuture::isCompletedExceptionally)
                 .map(CompletableFuture::exceptionNow)
                 .toList();
-        boolean isComplete = failures.isEmpty() && workerCount >= minimumWorkerCount;
         return hasElapsed(options.configuration().get(StorageSettings.RECOVERY_TIMEOUT))
-                && (isComplete || System.nanoTime() - graceStartNanos >= GRACE_PERIOD.toNanos())
+                && (failures.isEmpty() || System.nanoTime() - graceStartNanos >= GRACE_PERIOD.toNanos())
                 && failures.stream().noneMatch(failure -> failure instanceof TransportException e && e.isTimeout());
     }
 
     /** Half of the workers stored each confirmed change of format 3, so a majority of them have the newest one. */
-    private boolean hasEnoughCatalogs(Format3Catalog newest, List<NodeDescription> nodes, List<String> connectedIds) {
+    private boolean hasEnoughCatalogs(Format3Catalog newest, int catalogCount, List<String> connectedIds) {
         Set<String> expectedIds = new TreeSet<>(newest.workerIds());
         Set<String> missingIds = Sets.difference(expectedIds, Set.copyOf(connectedIds));
-        long catalogCount = nodes.stream()
-                .filter(node -> expectedIds.contains(node.nodeId()))
-                .count();
         blocker =
                 "the migration of stored format 3 has the catalogs of %d of %d workers. Start %s, or run 'zaffre cluster recover' if the others are lost"
                         .formatted(catalogCount, expectedIds.size(), Iterables.limit(missingIds, 10));
@@ -185,7 +201,7 @@ final class ClusterFounder {
         long historyId = ThreadLocalRandom.current().nextLong();
         VoterGroup first = VoterGroup.createFirst(legacy.clusterId(), historyId, voters, version);
         // The first era stands for the complete history of format 3; see CatalogFile.writeGroup.
-        client.foundCluster(isForced ? first.createNextEra(historyId, voters, version) : first)
+        client.foundCluster(isForced ? first.createNextEra(historyId, voters, version, version.value()) : first)
                 .join();
     }
 

@@ -9,6 +9,7 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.CatalogFollower.LoadedVersion;
+import dev.zaffre.storage.manifest.CatalogRoot;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
 import dev.zaffre.storage.replica.BlobStore;
@@ -16,6 +17,7 @@ import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.storage.replica.Holdings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class CoordinatorCatalog implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final NodeCatalog parts;
+    private final TablePins pins;
     private final CatalogNode node;
     private final CatalogFollower follower;
     private final CatalogClient client;
@@ -44,6 +47,7 @@ final class CoordinatorCatalog implements AutoCloseable {
             TablePins pins,
             Holdings holdings) {
         this.parts = parts;
+        this.pins = pins;
         CatalogService service = parts.service();
         node = service.getNode();
         follower = new CatalogFollower(service, parts.blobs(), pins, holdings, handlers.executor());
@@ -51,11 +55,13 @@ final class CoordinatorCatalog implements AutoCloseable {
                 node,
                 follower,
                 id -> pins.getCurrent().getState().drainedWorkerIds().contains(id),
+                version -> !CatalogRoot.decode(version).state().blobIdsByTable().isEmpty(),
                 options.coordinators().size() <= 1);
         publisher = new CatalogPublisher(handlers, service, client, follower, parts.blobs(), pins, holdings);
         founder = new ClusterFounder(
                 options, minimumWorkerCount, handlers.transport(), service, client, parts.blobs(), holdings);
-        handlers.register(CatalogAdministration.RECOVER_CLUSTER, (_, _) -> recoverCluster());
+        handlers.register(CatalogAdministration.RECOVER_CLUSTER, (_, _) -> recoverCluster(Set.of()));
+        handlers.register(CatalogAdministration.ABANDON_VOTERS, (_, request) -> recoverCluster(request.voterIds()));
         client.start();
         handlers.executor().execute(this::runMaintenance);
     }
@@ -92,16 +98,14 @@ final class CoordinatorCatalog implements AutoCloseable {
 
     /** Returns whether every later change would notice the absence of the connected worker {@code workerId}. */
     boolean isWorkerRecorded(String workerId, CatalogState state) {
-        return isProvisional()
-                || state.workerIds().contains(workerId)
-                || state.drainedWorkerIds().contains(workerId);
+        return state.workerIds().contains(workerId) || state.drainedWorkerIds().contains(workerId);
     }
 
-    /** Returns null without a lease. Read it before the tables that it applies to. */
+    /** Returns null without a lease, or if the files of a table are unknown. Read it before the tables that it applies to. */
     @Nullable
     Horizon findHorizon() {
         LoadedVersion version = hasLease() ? follower.findLoadedVersion() : null;
-        return version == null ? null : version.getHorizon();
+        return version == null || !pins.getCurrent().getUnloadedNames().isEmpty() ? null : version.getHorizon();
     }
 
     /** See {@link CatalogClient#isMaintenanceCoordinator}. */
@@ -131,25 +135,20 @@ final class CoordinatorCatalog implements AutoCloseable {
         parts.service().close();
     }
 
-    private CatalogAdministration.Recovery recoverCluster() {
+    private CatalogAdministration.Recovery recoverCluster(Set<String> abandonedIds) {
         boolean wasClusterUnknown = founder.isClusterUnknown();
-        founder.tryFoundCluster(true);
-        boolean isForced = wasClusterUnknown || Futures.getResult(client.recoverCluster());
+        founder.forceFounding(abandonedIds);
+        boolean isForced = wasClusterUnknown || Futures.getResult(client.recoverCluster(abandonedIds));
         awaitLease();
         return new CatalogAdministration.Recovery(isForced, node.listVoterIds());
-    }
-
-    private boolean isProvisional() {
-        return node.findClusterId() == null;
     }
 
     private void runMaintenance() {
         while (!Thread.currentThread().isInterrupted()) {
             try {
-                founder.tryFoundCluster(false);
+                founder.tryFoundCluster();
                 deleteGarbage();
-                // A commit would end the provisional state. The first change records the workers that joined before it.
-                if (hasLease() && !isProvisional()) {
+                if (hasLease()) {
                     publisher.recordNewWorkers();
                 }
             } catch (IOException | RuntimeException e) {

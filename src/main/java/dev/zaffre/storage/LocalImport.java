@@ -324,7 +324,7 @@ public final class LocalImport {
     private @Nullable Manifest findManifest(List<String> blobIds) {
         try {
             return ManifestCodec.decode(blobIds, this::readBlob);
-        } catch (IOException e) {
+        } catch (IOException | ZaffreException e) {
             return null;
         }
     }

@@ -3,6 +3,7 @@ package dev.zaffre.storage;
 import com.google.common.collect.Sets;
 import dev.zaffre.catalog.CatalogVersion;
 import dev.zaffre.catalog.Member;
+import dev.zaffre.catalog.StoredBranches;
 import dev.zaffre.catalog.StoredGroup;
 import dev.zaffre.catalog.VoterGroup;
 import dev.zaffre.catalog.VoterLog;
@@ -37,7 +38,7 @@ final class OfflineCatalog {
 
     private final Map<Member, StorageDirectory> directoriesByNode = new LinkedHashMap<>();
     private final Map<String, StorageDirectory> readDirectoriesById = new LinkedHashMap<>();
-    private final List<StoredGroup> groups = new ArrayList<>();
+    private final Map<String, StoredGroup> groups = new LinkedHashMap<>();
     private final List<Format3Catalog> format3Catalogs = new ArrayList<>();
 
     /** The arguments map node ids to their directories. {@code omittedNodes} will not start, and are only read. */
@@ -46,11 +47,14 @@ final class OfflineCatalog {
             Map<String, StorageDirectory> workers,
             Map<String, StorageDirectory> omittedNodes) {
         List.of(coordinators, workers, omittedNodes).forEach(readDirectoriesById::putAll);
-        coordinators.forEach((id, directory) -> directoriesByNode.put(new Member(id, 0, true, ""), directory));
-        workers.forEach((id, directory) -> directoriesByNode.put(new Member(id, 0, false, ""), directory));
+        long incarnation = ThreadLocalRandom.current().nextLong();
+        coordinators.forEach(
+                (id, directory) -> directoriesByNode.put(new Member(id, incarnation, true, ""), directory));
+        workers.forEach((id, directory) -> directoriesByNode.put(new Member(id, incarnation, false, ""), directory));
         SequencedMap<Long, StorageDirectory> directoriesByClusterId = new LinkedHashMap<>();
-        for (StorageDirectory directory : readDirectoriesById.values()) {
-            Long clusterId = readCatalog(new CatalogFile(directory));
+        for (Map.Entry<String, StorageDirectory> node : readDirectoriesById.entrySet()) {
+            StorageDirectory directory = node.getValue();
+            Long clusterId = readCatalog(node.getKey(), new CatalogFile(directory));
             if (clusterId != null) {
                 directoriesByClusterId.putIfAbsent(clusterId, directory);
                 Map.Entry<Long, StorageDirectory> first = directoriesByClusterId.firstEntry();
@@ -64,7 +68,7 @@ final class OfflineCatalog {
         if (groups.isEmpty()) {
             return;
         }
-        VoterGroup group = Collections.max(groups, StoredGroup.RECENCY).group();
+        VoterGroup group = StoredBranches.selectNewest(groups).group();
         List<String> missingIds = group.listVoterIds().stream()
                 .filter(id -> hasLostLog(id, group))
                 .toList();
@@ -86,16 +90,13 @@ final class OfflineCatalog {
         }
         CatalogFile file = new CatalogFile(directory);
         StoredGroup stored = file.readGroup();
-        return stored == null
-                ? file.readFormat3Catalog() == null
-                : stored.group().equals(group) && stored.log() == null;
+        return stored == null ? file.readFormat3Catalog() == null : stored.isOfGroup(group) && stored.log() == null;
     }
 
     /** Returns the newest tables on any of the disks. For format 3, it first stores each manifest as one blob. */
     CatalogState readState(ManifestCodec.BlobReader blobs) throws IOException {
         if (!groups.isEmpty()) {
-            return CatalogRoot.decode(
-                            Collections.max(groups, StoredGroup.RECENCY).computeLastVersion())
+            return CatalogRoot.decode(StoredBranches.selectNewest(groups).computeLastVersion())
                     .state();
         }
         if (format3Catalogs.isEmpty()) {
@@ -108,7 +109,7 @@ final class OfflineCatalog {
 
     /** Replaces {@code previous}. It stores the manifests on every node that needs them before the catalog on any. */
     void writeState(CatalogState previous, CatalogState state, ManifestCodec.BlobReader blobs) throws IOException {
-        VoterGroup group = createGroup(CatalogRoot.of(state).encode());
+        VoterGroup group = createGroup(CatalogRoot.of(state));
         Set<Long> fileIds = Sets.union(listFileIds(previous, blobs), listFileIds(state, blobs));
         for (Map.Entry<Member, StorageDirectory> node : directoriesByNode.entrySet()) {
             if (node.getKey().isCoordinator() || group.voters().contains(node.getKey())) {
@@ -117,7 +118,12 @@ final class OfflineCatalog {
                 }
             }
         }
-        for (StorageDirectory directory : directoriesByNode.values()) {
+        for (Map.Entry<Member, StorageDirectory> node : directoriesByNode.entrySet()) {
+            StorageDirectory directory = node.getValue();
+            StoredGroup stored = groups.get(node.getKey().id());
+            if (stored != null && StoredBranches.hasDiverged(stored, group)) {
+                new CatalogFile(directory).retainFiles();
+            }
             new CatalogFile(directory).writeGroup(new StoredGroup(group, VoterLog.createEmpty(group)));
             GarbageCollector.ofDataFiles(directory)
                     .recordHistory(group.id().historyId(), Sets.difference(directory.listFileIds(), fileIds));
@@ -129,7 +135,7 @@ final class OfflineCatalog {
         state.blobIdsByTable().forEach((tableName, blobIds) -> {
             try {
                 ManifestCodec.decode(blobIds, blobs).entries().forEach(entry -> fileIds.add(entry.fileId()));
-            } catch (IOException e) {
+            } catch (IOException | ZaffreException e) {
                 LOGGER.warn(
                         "The earlier files of table {} are unknown, and stay on disk: {}", tableName, e.getMessage());
             }
@@ -138,10 +144,10 @@ final class OfflineCatalog {
     }
 
     /** Returns the node's cluster id, if it has one. */
-    private @Nullable Long readCatalog(CatalogFile file) {
+    private @Nullable Long readCatalog(String nodeId, CatalogFile file) {
         StoredGroup stored = file.readGroup();
         if (stored != null && !stored.group().id().isProvisional()) {
-            groups.add(stored);
+            groups.put(nodeId, stored);
             return stored.group().id().clusterId();
         }
         Format3Catalog legacy = file.readFormat3Catalog();
@@ -152,31 +158,31 @@ final class OfflineCatalog {
         return legacy.clusterId();
     }
 
-    private VoterGroup createGroup(String value) {
+    private VoterGroup createGroup(CatalogRoot root) {
         List<Member> voters = VoterSelector.selectVoters(directoriesByNode.keySet());
         long randomId = ThreadLocalRandom.current().nextLong();
         if (groups.isEmpty()) {
             long clusterId = format3Catalogs.isEmpty()
                     ? randomId
                     : format3Catalogs.getFirst().clusterId();
-            return VoterGroup.createFirst(clusterId, randomId, voters, new CatalogVersion(1, value));
+            return VoterGroup.createFirst(clusterId, randomId, voters, new CatalogVersion(1, root.encode()));
         }
-        StoredGroup newest = Collections.max(groups, StoredGroup.RECENCY);
+        StoredGroup newest = StoredBranches.selectNewest(groups);
         VoterGroup previous = newest.group();
         long historyId = previous.intersectsEveryQuorum(countLogs(previous))
                 ? previous.id().historyId()
                 : randomId;
+        CatalogVersion last = newest.computeLastVersion();
+        // Branches are compared by the text of their values, and equal roots can have different texts.
         return previous.createNextEra(
-                historyId,
-                voters,
-                new CatalogVersion(newest.computeLastVersion().generation(), value));
+                historyId, voters, last, CatalogRoot.decode(last).equals(root) ? last.value() : root.encode());
     }
 
     private long countLogs(VoterGroup group) {
         return readDirectoriesById.entrySet().stream()
                 .filter(node -> group.listVoterIds().contains(node.getKey()))
                 .map(node -> new CatalogFile(node.getValue()).readGroup())
-                .filter(stored -> stored != null && stored.group().equals(group) && stored.log() != null)
+                .filter(stored -> stored != null && stored.isOfGroup(group) && stored.log() != null)
                 .count();
     }
 }

@@ -8,50 +8,82 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestCodec;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The table versions of one generation of the catalog. Immutable. */
 final class TableSet {
-    static final TableSet EMPTY = new TableSet(CatalogState.EMPTY, Map.of(), 0);
+    static final TableSet EMPTY = new TableSet(CatalogState.EMPTY, Map.of(), Set.of(), 0);
 
     private final CatalogState state;
     private final Map<String, TableVersion> tablesByName;
+    private final Set<String> unloadedNames;
     private final List<TableSchema> schemas;
     private final long placementVersion;
 
-    private TableSet(CatalogState state, Map<String, TableVersion> tablesByName, long placementVersion) {
+    private TableSet(
+            CatalogState state,
+            Map<String, TableVersion> tablesByName,
+            Set<String> unloadedNames,
+            long placementVersion) {
+        this.unloadedNames = unloadedNames;
         this.placementVersion = placementVersion;
         this.state = state;
         this.tablesByName = tablesByName;
         schemas = listManifests().stream().map(Manifest::schema).toList();
     }
 
-    /** Returns the set of {@code next}, which shares the unchanged versions of this one. */
-    TableSet advanceTo(CatalogState next, ManifestCodec.BlobReader blobs) throws IOException {
+    /**
+     * Returns the set of {@code next}, which shares the unchanged versions of this one. A table whose manifest cannot be
+     * decoded gets a version that fails its queries. With {@code toleratesMissingBlobs}, so does one that cannot be read.
+     */
+    TableSet advanceTo(CatalogState next, ManifestCodec.BlobReader blobs, boolean toleratesMissingBlobs)
+            throws IOException {
         Map<String, TableVersion> tables = new TreeMap<>();
+        Set<String> nextUnloadedNames = new TreeSet<>();
         for (Map.Entry<String, List<String>> table : next.blobIdsByTable().entrySet()) {
-            TableVersion previous = tablesByName.get(table.getKey());
-            boolean isUnchanged = table.getValue().equals(state.blobIdsByTable().get(table.getKey()));
-            tables.put(
-                    table.getKey(),
-                    previous != null && isUnchanged ? previous : TableVersion.read(table.getValue(), blobs, previous));
+            String name = table.getKey();
+            TableVersion previous = unloadedNames.contains(name) ? null : tablesByName.get(name);
+            boolean isUnchanged = table.getValue().equals(state.blobIdsByTable().get(name));
+            try {
+                tables.put(
+                        name,
+                        previous != null && isUnchanged
+                                ? previous
+                                : TableVersion.read(table.getValue(), blobs, previous));
+            } catch (IOException | RuntimeException e) {
+                if (!toleratesMissingBlobs && (e instanceof IOException || e instanceof UncheckedIOException)) {
+                    throw e;
+                }
+                String failure = "Cannot load the manifest of table " + name + ": " + e.getMessage();
+                tables.put(name, new TableVersion(Manifest.ofFailure(name, failure), null));
+                nextUnloadedNames.add(name);
+            }
         }
         boolean keepsPlacement = next.drainedWorkerIds().equals(state.drainedWorkerIds())
+                && nextUnloadedNames.equals(unloadedNames)
                 && tables.keySet().equals(tablesByName.keySet())
                 && tables.entrySet().stream()
                         .allMatch(table -> table.getValue().equals(tablesByName.get(table.getKey()))
                                 || table.getValue().keepsPlacement());
-        return new TableSet(next, tables, placementVersion + (keepsPlacement ? 0 : 1));
+        return new TableSet(next, tables, nextUnloadedNames, placementVersion + (keepsPlacement ? 0 : 1));
     }
 
     /** Returns a number that increases with each change, except those that only add and remove some files of a table. */
     long getPlacementVersion() {
         return placementVersion;
+    }
+
+    /** Returns the tables whose manifests could not be loaded, so that their files are unknown. */
+    Set<String> getUnloadedNames() {
+        return unloadedNames;
     }
 
     /** Returns the table of this name, ignoring case. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.catalog.SimulatedCluster.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,7 +83,7 @@ class CatalogProtocolTest {
         startCluster(1, 3, 0);
 
         getWorker(1).kill();
-        restartMachine(getCoordinator(0), null);
+        getCoordinator(0).restart(null);
 
         assertGetsLease(getCoordinator(0));
     }
@@ -97,8 +98,8 @@ class CatalogProtocolTest {
         assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
 
         getWorker(0).pause();
-        restartMachine(getCoordinator(0), coordinatorDisk);
-        restartMachine(getWorker(1), workerDisk);
+        getCoordinator(0).restart(coordinatorDisk);
+        getWorker(1).restart(workerDisk);
         getWorker(2).start();
 
         assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isFalse();
@@ -117,7 +118,7 @@ class CatalogProtocolTest {
         history.runFor(Duration.ofMillis(10));
 
         cluster.partitionNetwork(List.of(leader));
-        restartMachine(getWorker(0), new StoredGroup(getWorker(0).disk.group(), null));
+        getWorker(0).restart(new StoredGroup(getWorker(0).disk.group(), null));
         history.runFor(COMMIT_LIMIT);
         Stream.of(0, 2, 3).map(this::getWorker).forEach(Machine::pause);
         cluster.healNetwork();
@@ -129,13 +130,13 @@ class CatalogProtocolTest {
     @Test
     void aFullRestartWithoutAVoterNeedsARecoveryThatTheVoterJoinsLater() {
         startCluster(2, 3, 0);
-        cluster.listMachines().forEach(machine -> restartMachine(machine, machine.disk));
+        cluster.listMachines().forEach(machine -> machine.restart(machine.disk));
         getWorker(2).kill();
         history.runFor(RESUMPTION_LIMIT);
         assertThat(getCoordinator(1).readVersion()).isEmpty();
         assertThat(getCoordinator(1).getClient().describeVoters()).contains("[worker-2] do not", "cluster recover");
 
-        CompletableFuture<Boolean> recovery = getCoordinator(1).getClient().recoverCluster();
+        CompletableFuture<Boolean> recovery = getCoordinator(1).getClient().recoverCluster(Set.of());
 
         assertGetsLease(getCoordinator(0));
         assertThat(recovery).isCompletedWithValue(true);
@@ -150,7 +151,7 @@ class CatalogProtocolTest {
         startCluster(2, 3, 0);
         VoterGroup group = getCoordinator(0).getNode().findGroup();
 
-        CompletableFuture<Boolean> recovery = getCoordinator(0).getClient().recoverCluster();
+        CompletableFuture<Boolean> recovery = getCoordinator(0).getClient().recoverCluster(Set.of());
 
         history.runFor(RESUMPTION_LIMIT);
         assertThat(recovery).isCompletedWithValue(false);
@@ -203,12 +204,6 @@ class CatalogProtocolTest {
         assertThat(history.runUntil(
                         RESUMPTION_LIMIT, () -> coordinator.readVersion().isPresent()))
                 .isTrue();
-    }
-
-    private static void restartMachine(Machine machine, StoredGroup disk) {
-        machine.kill();
-        machine.disk = disk;
-        machine.start();
     }
 
     private Machine getCoordinator(int index) {

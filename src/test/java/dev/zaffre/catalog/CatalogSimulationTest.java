@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,30 +23,41 @@ class CatalogSimulationTest {
 
     private Random random;
     private SimulatedCluster cluster;
+    private AppendHistory history;
     private final Map<Machine, StoredGroup> backups = new HashMap<>();
 
     /** The disks that a fault installed, until their nodes have caught up. */
     private final Map<Machine, StoredGroup> damagedDisks = new HashMap<>();
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("catalog.seeds", 20));
+        return LongStream.range(0, Long.getLong("catalog.seeds", 40));
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void everyReadSeesEveryConfirmedCommitAndCommitsResume(long seed) {
+        runSimulation(seed, STEP_COUNT, this::injectFault);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void recoveriesOfflineStartsAndRestoredCopiesLoseNoCommit(long seed) {
+        runSimulation(seed, STEP_COUNT / 3, this::runOperatorStep);
+    }
+
+    private void runSimulation(long seed, int stepCount, Consumer<Machine> runStep) {
         random = new Random(Hashing.combine(seed, 1));
         cluster =
                 new SimulatedCluster(random.nextLong(), random.nextInt(1, 4), random.nextInt(1, 7), random.nextInt(4));
-        AppendHistory history = new AppendHistory(cluster);
+        history = new AppendHistory(cluster);
         assertThat(history.tryAppend(pickMachine(cluster.listCoordinators()), Duration.ofSeconds(15)))
                 .isTrue();
         cluster.setMessageFaultRate(random.nextInt(3) * 0.03);
 
-        for (int step = 0; step < STEP_COUNT; step++) {
+        for (int step = 0; step < stepCount; step++) {
             var _ = history.appendToken(pickMachine(cluster.listCoordinators()));
             history.runFor(Duration.ofNanos(random.nextLong(10_000_000)));
-            injectFault(pickMachine(cluster.listMachines()));
+            runStep.accept(pickMachine(cluster.listMachines()));
             history.runFor(Duration.ofMillis(1L << random.nextInt(14)));
         }
 
@@ -57,6 +71,57 @@ class CatalogSimulationTest {
             assertThat(history.tryAppend(coordinator, Duration.ofSeconds(5)))
                     .as("the commit of %s", coordinator.id)
                     .isTrue();
+        }
+    }
+
+    private void runOperatorStep(Machine machine) {
+        switch (random.nextInt(12)) {
+            case 0, 1 -> {
+                var _ = pickMachine(cluster.listCoordinators()).getClient().recoverCluster(Set.of());
+            }
+            case 2 -> cluster.startOffline();
+            case 3 -> restoreStartedCopy(machine);
+            case 4, 5 ->
+                cluster.listMachines().stream()
+                        .filter(_ -> random.nextBoolean())
+                        .forEach(Machine::kill);
+            case 6 ->
+                cluster.listMachines().stream()
+                        .filter(each -> !each.isCoordinator())
+                        .forEach(Machine::pause);
+            case 7, 8 -> machine.restart(machine.disk);
+            default -> repairFaults();
+        }
+    }
+
+    /** Copies the running cluster, starts and changes the copy, and gives {@code machine} its disk from the copy. */
+    private void restoreStartedCopy(Machine machine) {
+        // Of two nodes, neither outnumbers the other.
+        if (cluster.listMachines().size() < 3) {
+            return;
+        }
+        repairFaults();
+        history.runFor(Duration.ofSeconds(15));
+        List<String> voterIds = machine.getNode().listVoterIds();
+        SimulatedCluster copy = new SimulatedCluster(cluster);
+        for (int startCount = random.nextInt(1, 4); startCount > 0; startCount--) {
+            if (random.nextBoolean()) {
+                copy.startOffline();
+            } else {
+                copy.listMachines().forEach(each -> each.restart(each.disk));
+            }
+            copy.runFor(Duration.ofSeconds(5));
+        }
+        if (random.nextBoolean()) {
+            var _ = copy.listCoordinators().getFirst().getClient().commitValue(_ -> Optional.of("copy"));
+            copy.runFor(Duration.ofSeconds(1));
+        }
+        machine.restart(copy.getMachine(machine.id).disk);
+        history.runFor(Duration.ofSeconds(10));
+        // Until the cluster commits too, a changed copy with other voters may be its future, so neither yields.
+        if (!voterIds.containsAll(machine.disk.group().listVoterIds())) {
+            cluster.listCoordinators().forEach(coordinator -> history.tryAppend(coordinator, Duration.ofSeconds(15)));
+            history.runFor(Duration.ofSeconds(10));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.zaffre.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.microraft.exception.RaftStoreException;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Random;
@@ -48,6 +50,31 @@ final class SimulatedCluster {
         var _ = founder.foundCluster(VoterGroup.createFirst(
                 1, 1, VoterSelector.selectVoters(founder.listVoterCandidates()), CatalogVersion.EMPTY));
         runFor(Duration.ofSeconds(3));
+    }
+
+    /** Creates another cluster of stopped machines that have copies of the disks of {@code original}. */
+    SimulatedCluster(SimulatedCluster original) {
+        random = new Random(original.random.nextLong());
+        for (Machine source : original.listMachines()) {
+            Machine machine = new Machine(source.id, source.rack);
+            machine.disk = source.disk;
+            machinesById.put(machine.id, machine);
+        }
+    }
+
+    /** Restarts all nodes in a new era, as {@code cluster start} does. */
+    void startOffline() {
+        listMachines().stream().filter(Machine::isRunning).forEach(Machine::kill);
+        StoredGroup newest = StoredBranches.selectNewest(
+                Maps.filterValues(Maps.transformValues(machinesById, machine -> machine.disk), Objects::nonNull));
+        List<Member> members = listMachines().stream()
+                .map(machine -> new Member(machine.id, random.nextLong(), machine.isCoordinator(), machine.rack))
+                .toList();
+        CatalogVersion version = newest.computeLastVersion();
+        VoterGroup group = newest.group()
+                .createNextEra(
+                        newest.group().id().historyId(), VoterSelector.selectVoters(members), version, version.value());
+        listMachines().forEach(machine -> machine.restart(new StoredGroup(group, VoterLog.createEmpty(group))));
     }
 
     Machine getMachine(String id) {
@@ -134,6 +161,7 @@ final class SimulatedCluster {
         StoredGroup disk;
         boolean isDiskFull;
         boolean isDrained;
+        boolean hasRetainedFiles;
         boolean canApplyVersions = true;
         private NodeProcess process;
 
@@ -178,6 +206,14 @@ final class SimulatedCluster {
             process.isKilled = true;
         }
 
+        void restart(StoredGroup newDisk) {
+            if (isRunning()) {
+                kill();
+            }
+            disk = newDisk;
+            start();
+        }
+
         void pause() {
             process.isPaused = true;
         }
@@ -189,7 +225,7 @@ final class SimulatedCluster {
         }
     }
 
-    private final class NodeProcess implements Environment {
+    private final class NodeProcess implements Environment, CatalogClient.VersionListener {
         private final Machine machine;
         private final double clockRate = random.nextDouble(0.992, 1.008);
         private final long clockOffset = random.nextLong() / 4;
@@ -197,6 +233,7 @@ final class SimulatedCluster {
         private final CatalogNode node;
         private final CatalogClient client;
         private CatalogVersion appliedVersion = CatalogVersion.EMPTY;
+        private int discardCount;
         private boolean isPaused;
         private boolean isKilled;
 
@@ -209,8 +246,9 @@ final class SimulatedCluster {
                     null);
             client = new CatalogClient(
                     node,
-                    (_, version) -> applyVersion(version),
+                    this,
                     id -> getMachine(id).isDrained,
+                    version -> !version.value().isEmpty(),
                     listCoordinators().size() == 1);
             node.start();
             if (machine.isCoordinator()) {
@@ -218,13 +256,26 @@ final class SimulatedCluster {
             }
         }
 
-        private CompletableFuture<?> applyVersion(CatalogVersion version) {
+        @Override
+        public void discardVersions() {
+            appliedVersion = CatalogVersion.EMPTY;
+            discardCount++;
+        }
+
+        @Override
+        public void retainFiles() {
+            machine.hasRetainedFiles = true;
+        }
+
+        @Override
+        public CompletableFuture<?> applyVersion(long historyId, CatalogVersion version) {
+            int expectedDiscardCount = discardCount;
             if (!machine.canApplyVersions && version.generation() > appliedVersion.generation()) {
                 return CompletableFuture.failedFuture(new IOException("No node has the manifest"));
             }
             CompletableFuture<CatalogVersion> result = new CompletableFuture<>();
             schedule(Duration.ofMillis(random.nextInt(20)), () -> {
-                if (version.generation() > appliedVersion.generation()) {
+                if (discardCount == expectedDiscardCount && version.generation() > appliedVersion.generation()) {
                     appliedVersion = version;
                 }
                 result.complete(version);

@@ -4,6 +4,7 @@ import static dev.zaffre.storage.StorageCluster.WRITER;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +134,7 @@ class ReplicationTest {
         cluster.eraseDisk(WRITER);
         cluster.eraseDisk("worker-0");
         cluster.startNodes(1);
+        assertFails(() -> changeTable(Action.REPLACE, "t", 1_000), ErrorCode.INVALID_REQUEST, "does not exist");
 
         cluster.startWorker("worker-1");
         assertFails(cluster.getWriter()::pinTables, ErrorCode.BUSY, "no catalog lease");
@@ -361,6 +364,77 @@ class ReplicationTest {
     }
 
     @Test
+    void aDiskOfAStartedBackupDoesNotRollBackAStoppedCluster() throws IOException {
+        List<String> nodeIds = List.of(WRITER, "worker-0", "worker-1", "worker-2");
+        for (String id : nodeIds) {
+            cluster.copyDisk(id, "backup/" + id);
+        }
+        StorageCluster backup = new StorageCluster(root.resolve("backup"));
+        Files.createDirectories(backup.getDataDirectory());
+        backup.importTables(3, 2);
+        cluster.startNodes(3);
+        changeTable(Action.ADD, "u", 1_000);
+        cluster.close();
+        cluster.eraseDisk("worker-2");
+        cluster.copyDisk("backup/worker-2", "worker-2");
+
+        cluster.importTables(3, 2);
+
+        cluster.startNodes(3);
+        assertThat(cluster.readTable("u")).isEqualTo(createRows(1_000));
+    }
+
+    @Test
+    void aManifestThatCannotBeDecodedIsNotCommitted() {
+        cluster.startNodes(3);
+        Source source = new Source(writeLongColumnName(root.resolve("wide")).toString(), false, 0);
+
+        assertThatThrownBy(() -> cluster.changeTable(WRITER, new TableChange(Action.ADD, "wide", source)))
+                .hasMessageContaining("Nothing was changed");
+
+        assertThat(listTableNames(cluster.getWriter())).containsExactly("t");
+    }
+
+    @Test
+    void aStoredManifestThatCannotBeDecodedFailsOnlyItsTable() {
+        writeLongColumnName(cluster.getDataDirectory().resolve("wide"));
+        cluster.importTables(3, 2);
+        cluster.importTables(3, 2);
+
+        cluster.startNodes(3);
+
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+        assertFails(() -> cluster.readTable("wide"), ErrorCode.DATA_CORRUPT, "manifest of table wide");
+        changeTable(Action.REPLACE, "wide", 1_000);
+        assertThat(cluster.readTable("wide")).isEqualTo(createRows(1_000));
+    }
+
+    @Test
+    void aMissingManifestFailsOnlyItsTableWhoseFilesStayUntilItReturns() throws IOException {
+        cluster.setSetting("storage.report_interval", "50ms");
+        cluster.copyDisk("worker-0", "old-worker");
+        List<Path> lostBlobs = Stream.concat(Stream.of(WRITER), WORKERS.stream())
+                .flatMap(id -> cluster.listFiles(id, ".manifest").stream())
+                .toList();
+        for (Path path : lostBlobs) {
+            Files.delete(path);
+        }
+
+        cluster.startNodes(3);
+
+        changeTable(Action.ADD, "u", 1_000);
+        assertThat(cluster.readTable("u")).isEqualTo(createRows(1_000));
+        assertFails(() -> cluster.readTable("t"), ErrorCode.DATA_CORRUPT, "manifest of table t");
+        cluster.stopNode("worker-0");
+        for (Path path : cluster.listFiles("old-worker", ".manifest")) {
+            Files.copy(path, root.resolve("worker-0/tables").resolve(path.getFileName()));
+        }
+        restartWorker("worker-0");
+        waitUntil("the table is loaded", () -> catchThrowable(this::listSplits) == null);
+        assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
+    @Test
     void filesThatEveryWorkerSeesAreImportedOnce() {
         cluster.startNodes(3);
         Path directory = writeTable(root.resolve("shared"), 500);
@@ -446,6 +520,12 @@ class ReplicationTest {
                     directory.resolve("part-" + index + ".parquet"),
                     "SELECT range AS id FROM range(%d, %d)".formatted(start, start + ROWS_PER_FILE));
         }
+        return directory;
+    }
+
+    /** The JSON parser limits the length of a key, which a column's name is in a manifest. */
+    private static Path writeLongColumnName(Path directory) {
+        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS " + "x".repeat(60_000));
         return directory;
     }
 

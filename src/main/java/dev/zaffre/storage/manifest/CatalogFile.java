@@ -6,6 +6,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +45,7 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
     public void writeGroup(StoredGroup stored) throws IOException {
         // The first era has every confirmed change of format 3, so it continues that history.
         if (stored.group().id().era() == 1 && isFormat3()) {
-            GarbageCollector.ofDataFiles(directory)
-                    .recordHistory(stored.group().id().historyId(), Set.of());
-            GarbageCollector.ofBlobs(directory)
-                    .recordHistory(stored.group().id().historyId(), Set.of());
+            recordHistory(stored.group().id().historyId());
         }
         byte[] bytes = MetadataCodec.encode(stored);
         // Only a commit can free a disk that an earlier release, or another program, has filled.
@@ -55,6 +53,16 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
             GarbageCollector.evictHistories(directory);
         }
         directory.writeBytes(StorageDirectory.CATALOG_NAME, bytes);
+    }
+
+    @Override
+    public void retainFiles() throws IOException {
+        recordHistory(ThreadLocalRandom.current().nextLong());
+    }
+
+    private void recordHistory(long historyId) throws IOException {
+        GarbageCollector.ofDataFiles(directory).recordHistory(historyId, Set.of());
+        GarbageCollector.ofBlobs(directory).recordHistory(historyId, Set.of());
     }
 
     private boolean isFormat3() {

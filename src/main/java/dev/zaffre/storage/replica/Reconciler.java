@@ -13,6 +13,7 @@ import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -194,7 +195,13 @@ public final class Reconciler {
         Map<Connection, @Nullable Instructions> responses = reporter.reportToAll();
         List<Instructions> applicable =
                 responses.values().stream().filter(Objects::nonNull).toList();
-        if (reporter.includesEveryCoordinator(responses.keySet())) {
+        // A coordinator whose catalog has diverged from that of this worker is not responsive in its group.
+        Map<Connection, @Nullable Instructions> groupResponses = new HashMap<>(responses);
+        groupResponses
+                .keySet()
+                .removeIf(coordinator ->
+                        !catalog.isResponsive(coordinator.getPeer().nodeId()));
+        if (groupResponses.size() == responses.size() && reporter.includesEveryCoordinator(responses.keySet())) {
             runStep(() -> deleteGarbage(applicable, responses.size()));
         }
         responses.forEach((coordinator, instructions) -> {
@@ -203,7 +210,9 @@ public final class Reconciler {
             }
         });
         boolean isComplete = copyMissingFiles(applicable);
-        if (wasVerified && !caughtUp.isDone() && applicable.stream().anyMatch(Instructions::isReady)) {
+        if (wasVerified
+                && !caughtUp.isDone()
+                && groupResponses.values().stream().anyMatch(response -> response != null && response.isReady())) {
             if (isComplete || sourceWaitExpired.isDone()) {
                 caughtUp.complete(isComplete);
             } else {

@@ -1,0 +1,123 @@
+package dev.zaffre.catalog;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides whether a node leaves its {@link Branch} for one that it meets, and records the nodes that stay on others. */
+final class BranchTracker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BranchTracker.class);
+
+    /** A group counts as working for this long after its last leader, which covers an election. */
+    private static final Duration QUORUM_TIMEOUT = Lease.DURATION;
+
+    private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(5);
+
+    private record DivergedNode(Member member, long fingerprint, long contactNanos) {}
+
+    private final Environment environment;
+    private final PeerDirectory peers;
+    private final Map<String, DivergedNode> divergedNodesById = new ConcurrentSkipListMap<>();
+    private @Nullable Long quorumNanos;
+    private boolean isUnproven = true;
+    private long committedGeneration;
+    private boolean isGroupContested;
+
+    BranchTracker(Environment environment, PeerDirectory peers) {
+        this.environment = environment;
+        this.peers = peers;
+    }
+
+    Branch createBranch(VoterGroup group, CatalogVersion lastVersion) {
+        return Branch.of(group, lastVersion, committedGeneration, isUnproven);
+    }
+
+    /** Thread-safe. */
+    Set<String> listDivergedIds() {
+        return divergedNodesById.keySet();
+    }
+
+    /** Returns whether the group should get a successor, which no other branch can claim to continue. */
+    boolean isGroupContested() {
+        return isGroupContested;
+    }
+
+    /** Takes the status of a node of the same group. */
+    void recordStatus(String nodeId, NodeStatus status) {
+        divergedNodesById.remove(nodeId);
+        committedGeneration = Math.max(committedGeneration, status.committedGeneration());
+        isGroupContested |= status.isGroupContested();
+        if (status.hasLeader()) {
+            quorumNanos = environment.getNanos();
+            isUnproven = false;
+        }
+    }
+
+    void enterBranch(Branch next) {
+        isUnproven = next.isUnproven();
+        committedGeneration = next.committedGeneration();
+        quorumNanos = null;
+        isGroupContested = false;
+        long fingerprint = next.group().computeFingerprint();
+        divergedNodesById.values().removeIf(node -> node.fingerprint() == fingerprint);
+    }
+
+    void removeSilentNodes() {
+        divergedNodesById
+                .values()
+                .removeIf(node -> environment.getNanos() - node.contactNanos() > CONTACT_TIMEOUT.toNanos());
+    }
+
+    /** Returns the branch on which the node {@code self} continues, if it leaves {@code own} for that of {@code sender}. */
+    Optional<Branch> selectBranch(Member self, Branch own, Member sender, Branch other) {
+        // Old disks can form a quorum of an earlier group. A later voter is then new to their coordinators.
+        boolean isLaterVoter = self.isCoordinator()
+                && peers.findMember(sender.id()).isEmpty()
+                && other.group().listVoterIds().contains(sender.id())
+                && !own.group().listVoterIds().contains(sender.id());
+        if (isLaterVoter && own.isOutdatedBy(other) && !own.hasAbandoned(other)) {
+            return Optional.of(
+                    new Branch(other.group(), other.lastVersion(), other.committedGeneration(), own.isUnproven()));
+        }
+        return Optional.of(other).filter(_ -> shouldYield(self, own, sender, other));
+    }
+
+    private boolean shouldYield(Member self, Branch own, Member sender, Branch other) {
+        boolean hasQuorum = quorumNanos != null && environment.getNanos() - quorumNanos < QUORUM_TIMEOUT.toNanos();
+        if (other.includes(own)) {
+            // A copy that was taken from a working group has successors of it too.
+            return !hasQuorum
+                    || other.group().voters().contains(self)
+                    || (!other.isUnproven()
+                            && other.group().id().historyId()
+                                    == own.group().id().historyId());
+        }
+        long fingerprint = other.group().computeFingerprint();
+        Set<String> departedIds =
+                new HashSet<>(Maps.filterValues(divergedNodesById, node -> node.fingerprint() == fingerprint)
+                        .keySet());
+        departedIds.add(sender.id());
+        if (own.isUnproven() && !other.isUnproven() && !own.hasAbandoned(other)) {
+            other.group().listVoterIds().stream()
+                    .filter(id -> !peers.isResponsive(id))
+                    .forEach(departedIds::add);
+        }
+        return own.yieldsTo(other, hasQuorum, departedIds);
+    }
+
+    void recordDivergedNode(Member member, VoterGroup group) {
+        DivergedNode previous = divergedNodesById.put(
+                member.id(), new DivergedNode(member, group.computeFingerprint(), environment.getNanos()));
+        if (previous == null || !previous.member().equals(member)) {
+            LOGGER.warn("Not adopting the catalog of {}, which has diverged through a recovery or a copy", member.id());
+            isGroupContested = true;
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package dev.zaffre.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.catalog.SimulatedCluster.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recoveries and diverged histories in simulated time. {@link AppendHistory} checks every read throughout. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3, 4})
+class CatalogRecoveryTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+    private final SimulatedCluster cluster;
+    private final AppendHistory history;
+    private final Machine first;
+    private final Machine second;
+    private final List<Machine> workers;
+
+    CatalogRecoveryTest(long seed) {
+        cluster = new SimulatedCluster(seed, 2, 3, 0);
+        history = new AppendHistory(cluster);
+        first = cluster.getMachine("coordinator-0");
+        second = cluster.getMachine("coordinator-1");
+        workers = cluster.listMachines().subList(2, 5);
+        assertAppends(first);
+        history.runFor(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aQuorumThatReturnsDuringARecoveryLosesNoCommit() {
+        for (int pauseMillis = 4_000; pauseMillis <= 5_000; pauseMillis += 100) {
+            workers.forEach(Machine::pause);
+            var _ = first.getClient().recoverCluster(Set.of());
+            history.runFor(Duration.ofMillis(pauseMillis));
+            workers.forEach(Machine::resume);
+
+            for (int index = 0; index < 20; index++) {
+                assertAppends(second);
+                history.runFor(Duration.ofMillis(200));
+            }
+        }
+    }
+
+    @Test
+    void aRecoveryWithAMinorityIsRefusedAndItsVotersVoteAgain() {
+        first.kill();
+        assertAppends(second);
+        cluster.listMachines().forEach(Machine::kill);
+        first.start();
+
+        assertThat(recoverCluster(first, Set.of(second.id)).exceptionNow())
+                .hasMessageContaining("--abandon coordinator-1,worker-0,worker-1,worker-2");
+
+        cluster.listMachines().forEach(Machine::start);
+        assertAppends(first);
+    }
+
+    @Test
+    void theNodeOfAnEarlierRecoveryJoinsALaterOne() {
+        recoverTwice(false);
+
+        first.start();
+        cluster.runFor(TIMEOUT);
+
+        assertAppends(first);
+        assertAppends(second);
+    }
+
+    @Test
+    void ofTwoRecoveriesWithCommitsTheSmallerRefusesStatementsAndKeepsItsCatalog() {
+        recoverTwice(true);
+
+        first.start();
+        cluster.runFor(TIMEOUT);
+
+        assertAppends(second);
+        assertThat(first.readVersion()).isEmpty();
+        assertThat(first.getClient().describeVoters()).contains("has diverged", "worker-2");
+        assertThat(first.disk.computeLastVersion().value()).isEqualTo("diverged");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"worker-2, true", "worker-2, false", "coordinator-0, true", "coordinator-0, false"})
+    void aNodeOfAStartedAndChangedCopyCatchesUp(String restoredId, boolean isOffline) {
+        SimulatedCluster copy = startCopy(isOffline);
+        Machine restored = cluster.getMachine(restoredId);
+
+        restored.restart(copy.getMachine(restoredId).disk);
+
+        history.runFor(TIMEOUT);
+        assertAppends(first);
+        assertThat(restored.disk.group()).isEqualTo(second.disk.group());
+        assertThat(restored.hasRetainedFiles).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoppedClusterDoesNotContinueFromOneDiskOfAStartedCopy(boolean isOffline) {
+        SimulatedCluster copy = startCopy(isOffline);
+        assertAppends(first);
+        assertAppends(first);
+        history.runFor(Duration.ofSeconds(2));
+        workers.getLast().disk = copy.getMachine(workers.getLast().id).disk;
+
+        restartCluster(cluster, isOffline);
+
+        assertAppends(first);
+    }
+
+    @Test
+    void anEarlierGroupWithoutCommitsYieldsToALaterVoter() {
+        Machine later = workers.getLast();
+        later.isDrained = true;
+        history.runFor(TIMEOUT);
+        SimulatedCluster backup = new SimulatedCluster(cluster);
+        later.isDrained = false;
+        history.runFor(TIMEOUT);
+        assertAppends(first);
+        history.runFor(Duration.ofSeconds(2));
+        later.kill();
+        cluster.listMachines().subList(0, 4).forEach(machine -> machine.restart(backup.getMachine(machine.id).disk));
+        cluster.runFor(TIMEOUT);
+
+        later.start();
+        cluster.runFor(TIMEOUT);
+
+        assertAppends(first);
+    }
+
+    /** Recovers the first coordinator alone, and then the other nodes without it, which confirm an append. */
+    private void recoverTwice(boolean hasFirstCommit) {
+        List<Machine> others = cluster.listMachines().subList(1, 5);
+        others.forEach(Machine::kill);
+        assertThat(recoverCluster(first, Set.copyOf(Lists.transform(others, machine -> machine.id))))
+                .isCompletedWithValue(true);
+        if (hasFirstCommit) {
+            commitDivergedValue(cluster);
+        }
+        first.kill();
+        others.forEach(Machine::start);
+        assertThat(recoverCluster(second, Set.of())).isCompletedWithValue(true);
+        assertAppends(second);
+    }
+
+    private SimulatedCluster startCopy(boolean isOffline) {
+        SimulatedCluster copy = new SimulatedCluster(cluster);
+        for (int index = 0; index < 2; index++) {
+            restartCluster(copy, isOffline);
+            copy.runFor(TIMEOUT);
+        }
+        commitDivergedValue(copy);
+        return copy;
+    }
+
+    private static void restartCluster(SimulatedCluster target, boolean isOffline) {
+        if (isOffline) {
+            target.startOffline();
+        } else {
+            target.listMachines().forEach(machine -> machine.restart(machine.disk));
+        }
+    }
+
+    private static void commitDivergedValue(SimulatedCluster target) {
+        CompletableFuture<?> commit =
+                target.listCoordinators().getFirst().getClient().commitValue(_ -> Optional.of("diverged"));
+        target.runFor(Duration.ofSeconds(3));
+        assertThat(commit).isCompleted();
+    }
+
+    private CompletableFuture<Boolean> recoverCluster(Machine coordinator, Set<String> abandonedIds) {
+        CompletableFuture<Boolean> recovery = coordinator.getClient().recoverCluster(abandonedIds);
+        assertThat(history.runUntil(TIMEOUT, recovery::isDone)).isTrue();
+        return recovery;
+    }
+
+    private void assertAppends(Machine coordinator) {
+        assertThat(history.tryAppend(coordinator, TIMEOUT))
+                .as("the append of %s", coordinator)
+                .isTrue();
+    }
+}
