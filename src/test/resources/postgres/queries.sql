@@ -142,3 +142,64 @@ SELECT (TIMESTAMP WITH TIME ZONE '2026-01-01 00:00+02' AT TIME ZONE 'Asia/Kolkat
 SELECT now() AT TIME ZONE 'Nowhere'
 SELECT to_date('20240229', 'YYYYMMDD')::text, to_date(k || ' December, 2024', 'DD Month, YYYY')::text, to_date('2024-' || v / 10, 'YYYY/MM')::text, to_timestamp('7/jan/2025T3:4:5', 'DD/Mon/YYYY"T"HH24:MI:SS')::timestamp::text FROM numbers
 SELECT md5(v || 'é'), md5(''::bytea), width_bucket(k, 2, 4, 3), width_bucket(v, 20, 5, 4), width_bucket(k * 0.1, 0.1, 0.4, 3), width_bucket(k::float8, 0, 3.5, v) FROM numbers
+SELECT to_timestamp(t, 'YYYY-MM-DD HH24:MI:SS')::timestamp::text FROM (VALUES ('2026-11-27 14:30'), ('2026-11-27 14'), ('2026-11-27 '), ('2026-12'), ('2026'), (''), (NULL), ('2026-1-2 3:4:5'), ('2026-11-27 14:30:15.25')) v(t)
+SELECT to_date('202612', 'YYYYMMDD')::text, to_date('2026121', 'YYYYMMDD')::text, to_date('2026', 'YYYY Mon DD')::text, to_date('12/25', 'MM/DD/YYYY')::text, to_timestamp('2026-11-27', 'YYYY-MM-DD"T"HH24:MI')::timestamp::text, to_timestamp('20261127 1430', 'YYYYMMDD HH24MISS')::timestamp::text
+SELECT '2026-331'::date::text, '2024-366'::date::text, '2026-012 10:30'::timestamp::text, '20261127'::date::text, '2026/1/2'::date::text
+SELECT '2026-1127'::date
+SELECT '202611-27'::date
+SELECT (DATE '2026-01-01' + '5'::interval day)::text, (DATE '2026-01-01' + CAST('5' AS interval month))::text, (DATE '2026-01-01' - '1.9'::interval hour)::text, (DATE '2026-01-01' + '1.5'::interval second)::text
+SELECT (DATE '2026-01-01' + '1 day 3 hours'::interval day)::text, (DATE '2026-01-01' + '-14 months 2 days'::interval year)::text, (DATE '2026-01-01' + INTERVAL '1:30:45' minute)::text
+
+-- Literals and precedence
+SELECT 100. * count(v) / 7, 7 / 2., 7 / -2., (7.) / 2, abs(-7.) / 2, coalesce(7., 1) / 2 FROM numbers
+SELECT trim(CASE WHEN v IS DISTINCT FROM 10 THEN '-a-' END, '-'), trim('-' FROM CASE WHEN v IS NOT DISTINCT FROM 10 THEN '-a-' END) FROM numbers
+SELECT k, (v > 10) IS DISTINCT FROM true = false, v > 10 IS NOT DISTINCT FROM k > 1, ((v > 10) IS DISTINCT FROM true) = false, v::boolean IS DISTINCT FROM (true) <> (k = 4) FROM numbers
+SELECT k, (b) IS DISTINCT FROM true = false, (b IS DISTINCT FROM (true)) = false, b IS DISTINCT FROM true = ANY (SELECT false), NOT b IS DISTINCT FROM true = false FROM (SELECT k, v > 10 AS b FROM numbers) t
+SELECT k, k <> ALL (ARRAY[(SELECT x FROM pairs WHERE x < 0)]), k = ANY (ARRAY[((SELECT x FROM pairs WHERE x < 0))]), k = ANY (ARRAY[(1)]) FROM numbers
+
+-- Set operations
+SELECT DISTINCT k FROM (SELECT k FROM numbers WHERE 1 = 1 INTERSECT SELECT x FROM pairs WHERE 2 = 2) t
+SELECT * FROM ((SELECT v FROM numbers) UNION (SELECT x FROM pairs) ORDER BY 1 LIMIT 2) t
+SELECT * FROM numbers JOIN ((SELECT k FROM numbers ORDER BY k DESC LIMIT 2) UNION ALL SELECT 1 ORDER BY k OFFSET 1) t USING (k), ((SELECT 1) LIMIT 1) u
+SELECT ((SELECT v FROM numbers) EXCEPT (SELECT 10) ORDER BY 1 LIMIT 1), 20 IN ((SELECT v FROM numbers) UNION (SELECT 1) ORDER BY 1 LIMIT 2)
+
+-- An outer column hides an alias, except in a whole key
+SELECT k, (SELECT sum(x) AS v FROM pairs WHERE x = k HAVING sum(x) > v) FROM numbers
+SELECT k, (SELECT x AS k FROM pairs ORDER BY abs(x - k), x LIMIT 1), (SELECT -x AS k FROM pairs ORDER BY k LIMIT 1) FROM numbers
+SELECT k, (SELECT count(*) FROM (SELECT x AS k FROM pairs GROUP BY ROLLUP (k)) t), (SELECT count(*) FROM (SELECT 1 AS k FROM pairs GROUP BY x / k) t) FROM numbers
+SELECT k, (SELECT count(*) FROM (SELECT DISTINCT ON (x / k) x AS k FROM pairs) t) FROM numbers
+
+-- Covariances
+SELECT x, corr(x * y, y), covar_pop(x, y), covar_samp(x * y, y), regr_slope(x, y), regr_intercept(x, y) FROM pairs GROUP BY x
+SELECT corr(k, v), covar_pop(k, v), covar_samp(k, v), regr_slope(k, v), regr_intercept(k, v), stddev(v::float8), var_pop(v::float8) FROM numbers WHERE k < 0
+SELECT k, corr(k, v) OVER w, regr_slope(k, v) OVER w FROM numbers WINDOW w AS (ORDER BY k DESC ROWS 1 PRECEDING)
+SELECT round(corr(y, x)::numeric, 5), round(covar_pop(y, x)::numeric, 2) FROM (SELECT 500 + i % 7 * 0.01 AS y, 1790000000000000 + i * 1024 AS x FROM generate_series(0, 3999) g(i)) t
+
+-- An aggregate reads a derived table in its order
+SELECT string_agg(k::text, ',') FROM (SELECT k FROM numbers ORDER BY v DESC, k) t
+SELECT v, string_agg(k::text, ',') FILTER (WHERE k <> 2) FROM (SELECT * FROM numbers ORDER BY v, k DESC LIMIT 3) t GROUP BY v
+SELECT string_agg(i::text, ',') FROM generate_series(12, 8, -1) g(i)
+
+-- Infinite offsets
+SELECT x::text, count(*) OVER (ORDER BY x RANGE 'infinity'::float8 PRECEDING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'infinity' PRECEDING AND 'infinity' FOLLOWING) FROM (VALUES (1::float8), ('infinity'), ('-infinity'), ('NaN'), (NULL)) t(x)
+
+-- Infinite timestamps in other units
+SELECT nanoseconds::text, milliseconds::text FROM periods
+SELECT count(*) FROM periods WHERE nanoseconds > '3000-01-01'
+
+-- Abbreviations are fixed offsets, and a date or a string is an instant
+SELECT (t::timestamptz AT TIME ZONE 'CET')::text, (t::timestamptz AT TIME ZONE 'met')::text, (t::timestamptz AT TIME ZONE 'EET')::text, (t::timestamp AT TIME ZONE 'WET' AT TIME ZONE 'UTC')::text FROM (VALUES ('2026-01-01'), ('2026-07-01')) v(t)
+SELECT (d AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Paris' AT TIME ZONE 'UTC')::text, (date_trunc('month', d + 1) AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo' AT TIME ZONE 'UTC')::text, ((d + INTERVAL '1 hour') AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo')::text FROM (SELECT DATE '2026-07-01' + k AS d FROM numbers) t
+SELECT (DATE '2026-07-01' AT TIME ZONE 'Europe/Paris')::text, ('2026-07-01 12:00' AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Paris' AT TIME ZONE 'UTC')::text
+
+-- A merged column has the common type
+SELECT k / 2, numbers.k / 2 FROM numbers JOIN (SELECT 3.0 AS k) u USING (k)
+SELECT k / 2, count(*) FROM numbers LEFT JOIN (SELECT 3::float8 AS k) u USING (k) WHERE k / 2 <> 1 GROUP BY k
+SELECT k / 2 FROM (SELECT * FROM (SELECT 3.0 AS k) u NATURAL RIGHT JOIN numbers) t
+SELECT k / 2 FROM numbers a JOIN (SELECT k FROM numbers JOIN (SELECT 3.0 AS k) u USING (k)) t USING (k) JOIN numbers b USING (k)
+SELECT d::text FROM (SELECT DATE '2026-01-01' AS d) t JOIN (SELECT TIMESTAMP '2026-01-01' AS d) u USING (d)
+
+-- The division of an extracted field does not truncate
+SELECT extract(month FROM DATE '2026-11-27') / 2, 3 / date_part('hour', instant), (extract(day FROM instant) - 2) / 4, extract(day FROM instant)::bigint / 2, extract(day FROM instant - TIMESTAMP '2026-11-20') / 2 FROM events
+SELECT m / 2, n / 2, (SELECT m / 4), coalesce(-m, 0) / 2, CASE WHEN m > 0 THEN 7 END / 2, CASE WHEN m < 0 THEN m ELSE 7 END / 2, max(m) OVER () / 2, count(m) OVER () / 2 FROM (SELECT m, m::bigint AS n FROM (SELECT extract(month FROM instant) AS m FROM events) t) t
+SELECT m / 2, max(m) / 2, count(m) / 2, (SELECT extract(day FROM instant) FROM events) / 2 FROM (SELECT 3 AS m UNION SELECT extract(month FROM instant) FROM events) t GROUP BY ROLLUP (m)

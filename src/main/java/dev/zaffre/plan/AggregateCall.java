@@ -22,7 +22,11 @@ public record AggregateCall(Function function, int argumentIndex, Type type) {
         MAX,
         ANY_VALUE,
         /** The {@code PowerSums} of DOUBLE values or of other such results, as a VARBINARY that is never NULL. */
-        POWER_SUMS;
+        POWER_SUMS,
+        /** As POWER_SUMS, but the {@code BinnedSum} of the values. */
+        BINNED_SUM,
+        /** As BINNED_SUM, followed by the {@code BinnedSum} of the squares. */
+        BINNED_POWER_SUMS;
 
         public Function getMergeFunction() {
             return this == COUNT_ROWS || this == COUNT ? SUM_OR_ZERO : this;

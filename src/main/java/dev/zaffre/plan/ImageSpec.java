@@ -18,6 +18,14 @@ public sealed interface ImageSpec {
             int id, String tableName, String tableVersion, long rowCount, List<Column> columns, List<Integer> keys)
             implements ImageSpec {}
 
-    /** The result of a subquery, private to its query. The ROOT fragment of {@code plan} runs on the builder. */
-    record QueryImage(int id, QueryPlan plan, List<Integer> keys) implements ImageSpec {}
+    /**
+     * The result of a subquery, private to its query. The ROOT fragment of {@code plan} runs on the builder.
+     *
+     * @param isSnapshot whether the plans of other images read it: those of later snapshots, and of all other subqueries
+     */
+    record QueryImage(int id, QueryPlan plan, List<Integer> keys, boolean isSnapshot) implements ImageSpec {
+        public QueryImage(int id, QueryPlan plan, List<Integer> keys) {
+            this(id, plan, keys, false);
+        }
+    }
 }

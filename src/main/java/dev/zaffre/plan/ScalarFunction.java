@@ -139,7 +139,14 @@ public enum ScalarFunction {
     /** (result of POWER_SUMS, DOUBLE count of the values): the sum of their squared deviations from the mean. */
     SQUARED_DEVIATION_SUM,
     /** (error code literal, message literal): fails if any row evaluates it. */
-    RAISE;
+    RAISE,
+
+    /** (result of BINNED_SUM or BINNED_POWER_SUMS): its sums in the form of a result of POWER_SUMS. */
+    ROUND_BINNED_SUMS,
+    /** (DOUBLE, DOUBLE): the exact product minus the rounded one. */
+    PRODUCT_ERROR,
+    /** (POWER_SUMS of x, of y and of x * y, sum of PRODUCT_ERROR, DOUBLE count): the sum of the products of the deviations. */
+    DEVIATION_PRODUCT_SUM;
 
     /** Returns whether this is one of the six comparisons that are NULL if an operand is. */
     public boolean isComparison() {

@@ -154,7 +154,7 @@ public final class QueryPlanner {
         Estimator estimator = new Estimator(recorded, columns, sharedImageRowLimit);
         LogicalQuery query =
                 RelationBinder.bind(generation.parser().parse(tokens, parameters), columns, uniqueKeys, estimator);
-        Relation optimized = Optimizer.optimize(query.root(), columns, estimator, uniqueKeys);
+        Relation optimized = Optimizer.optimize(query, columns, estimator, uniqueKeys);
         QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());
         if (cacheKey != null && !query.isVolatile()) {

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class DifferentialTest {
     private static final long SEED = Long.getLong("differential.seed", 1);
-    private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 50);
+    private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 100);
     private static final int MAX_REPORTED_FAILURES = 20;
     private static final Path SCRIPT_DIRECTORY = Path.of("src/test/resources/differential");
     private static final Pattern EXPECTED_ERROR = Pattern.compile("-- error: (\\w+)");

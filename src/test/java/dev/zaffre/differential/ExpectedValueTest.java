@@ -121,6 +121,12 @@ class ExpectedValueTest {
                 "SELECT sum(position * g) = 333833500 FROM (SELECT g, row_number() OVER () AS position FROM generate_series(1, 1000) g) t",
                 "SELECT sum(n) OVER (ORDER BY n) ^ count(*) OVER w = 9 FROM numbers WHERE n IN (1, 2) WINDOW w AS () QUALIFY n = 2",
                 "SELECT to_char(NULL::date, '-') IS NULL",
+                "SELECT (SELECT sum(root * 1e30 ^ (n % 2) * sign(n % 4 - 1.5)) FROM numbers)"
+                        + " = (SELECT sum(root * 1e30 ^ (n % 2) * sign(n % 4 - 1.5)) FROM (SELECT * FROM numbers ORDER BY -n LIMIT 40000) t)",
+                "SELECT (SELECT stddev(1e12 + root) FROM numbers) = (SELECT stddev(1e12 + root) FROM (SELECT * FROM numbers ORDER BY -n LIMIT 40000) t)",
+                "SELECT count(*) = 97 FROM (SELECT n % 97 AS k, avg(root) AS a FROM numbers GROUP BY 1) t"
+                        + " JOIN (SELECT DISTINCT n % 97 AS k, avg(root) OVER (PARTITION BY n % 97) AS a FROM numbers) u USING (k, a)",
+                "SELECT (SELECT sum(x) FROM (VALUES (1e0), ('infinity')) t(x)) = 'infinity' AND (SELECT sum(x) FROM (VALUES ('-infinity'::float8), ('infinity')) t(x)) = 'NaN'",
                 "SELECT count(*) = 1 FROM numbers WHERE lpad(n::text, 32, '0')::uuid IN (x'00000000000000000000000000000017', x'17')",
                 "SELECT count(*) = 1 FROM numbers WHERE lpad(n::text, 32, '0')::uuid::bytea = '00000000-0000-0000-0000-000000000017'",
                 "SELECT UUID '00000000-0000-0000-0000-000000000017'::text::bytea = '00000000-0000-0000-0000-000000000017'",
@@ -133,5 +139,70 @@ class ExpectedValueTest {
             })
     void statementReturnsTrue(String sql) throws IOException {
         assertThat(QueryResult.fetch(client, sql).rows()).containsExactly(List.of("true"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT ON (k) k, random() FROM (SELECT n, n / 8 AS k FROM numbers) s",
+                "SELECT k, random() FROM (SELECT n, n / 8 AS k FROM numbers) s QUALIFY row_number() OVER (PARTITION BY k) = 1",
+                "SELECT n % 7, random() FROM numbers LIMIT 500",
+                "SELECT n % 7, lag(n) OVER (ORDER BY n % 3) FROM numbers WHERE random() < 0.1",
+                "SELECT n, (SELECT b.n FROM numbers b WHERE b.n / 100 = a.n ORDER BY random() LIMIT 1) FROM numbers a WHERE n < 9",
+                "SELECT a.n, b.n FROM numbers a LEFT JOIN numbers b ON b.n / 100 = a.n AND random() < 0.5",
+                "SELECT n % 101, variance(1e12 + root) + count(DISTINCT n % 3) FROM numbers GROUP BY 1",
+                "SELECT 1, random()",
+                "VALUES (1, random()), (2, random())"
+            })
+    void referencesToAWithQueryHaveTheSameRows(String query) throws IOException {
+        statementReturnsTrue("WITH t AS (" + query
+                + ") SELECT count(*) = 0 FROM (SELECT * FROM t a(x, y) EXCEPT ALL SELECT * FROM t b(x, y)) d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 0 < ANY (SELECT nullif(n % 2, 0) FROM numbers WHERE n < 8 ORDER BY random() LIMIT 1) IS NOT FALSE",
+                "SELECT (1, 1) IN (SELECT nullif(n % 2, 0), 1 FROM numbers WHERE n < 8 ORDER BY random() LIMIT 1) IS NOT FALSE",
+                "SELECT CASE (SELECT random() < 0.5) WHEN true THEN true WHEN false THEN true END"
+            })
+    void subqueryThatThePlanRepeatsHasOneResult(String sql) throws IOException {
+        for (int run = 0; run < 30; run++) {
+            statementReturnsTrue(sql);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT n FROM (SELECT n FROM numbers ORDER BY root DESC LIMIT 4) o LIMIT 1",
+                "SELECT n, random() FROM (SELECT n FROM numbers ORDER BY root DESC LIMIT 4) o LIMIT 1",
+                "SELECT n FROM (SELECT n FROM numbers ORDER BY root DESC) o QUALIFY row_number() OVER () = 1",
+                "SELECT n FROM (SELECT n FROM numbers ORDER BY root DESC) o QUALIFY lag(n) OVER () IS NULL"
+            })
+    void secondReferenceKeepsTheOrderOfADerivedTable(String query) throws IOException {
+        statementReturnsTrue("WITH t AS (" + query + ") SELECT n = 39999 FROM t a JOIN t b USING (n)");
+    }
+
+    /** The probability of a false result is below 10^-12. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(DISTINCT b.n / 100) = 400 FROM numbers a LEFT JOIN numbers b ON b.n / 100 = a.n AND random() < 0.5",
+                "SELECT count(DISTINCT a.n + b.n / 100) = 400 FROM numbers a FULL JOIN numbers b ON b.n / 100 = a.n AND random() < 0.5",
+                "SELECT count(DISTINCT (SELECT random() FROM numbers b WHERE b.n = a.k)) > 39000 FROM (SELECT n % 40 AS k FROM numbers) a",
+                "SELECT count(DISTINCT (SELECT random() + k)) > 39000 FROM (SELECT n % 40 AS k FROM numbers) a",
+                "SELECT count(DISTINCT (SELECT (SELECT random() + k))) > 39000 FROM (SELECT n % 40 AS k FROM numbers) a",
+                "SELECT count(DISTINCT (SELECT n FROM numbers WHERE n / 50 = k ORDER BY random() LIMIT 1)) = 50 FROM (SELECT n * 0 AS k FROM numbers WHERE n < 2000) a",
+                "SELECT count(DISTINCT (SELECT count(*) FROM numbers WHERE n / 3 = k AND random() < 0.5)) = 4 FROM (SELECT n * 0 AS k FROM numbers) a",
+                "SELECT count(*) BETWEEN 19000 AND 21000 FROM (SELECT n * 0 AS k FROM numbers) a WHERE EXISTS (SELECT 1 FROM numbers WHERE n = k AND random() < 0.5)",
+                "SELECT count(DISTINCT (SELECT random())) = 1 FROM numbers",
+                "WITH t AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r FROM t WHERE n >= 0)) = 1 FROM numbers",
+                "SELECT max(r) < 0.5 FROM (SELECT n, random() AS r FROM numbers GROUP BY n HAVING r < 0.5) t",
+                "SELECT max(r) < 0.5 FROM (SELECT n, (SELECT random() + n * 0) AS r FROM numbers GROUP BY n HAVING r < 0.5) t",
+                "SELECT r < 0.01 FROM (SELECT n, random() AS r FROM numbers ORDER BY r + 1 LIMIT 1) t"
+            })
+    void randomHasOneValueForEachRowThatCallsIt(String sql) throws IOException {
+        statementReturnsTrue(sql);
     }
 }

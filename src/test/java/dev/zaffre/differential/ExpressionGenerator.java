@@ -185,8 +185,9 @@ final class ExpressionGenerator {
                         7,
                         0);
             default ->
+                // Without the cast, DuckDB would divide it as an integer, and PostgreSQL as a decimal.
                 new Term(
-                        "EXTRACT(%s FROM %s)"
+                        "CAST(EXTRACT(%s FROM %s) AS BIGINT)"
                                 .formatted(
                                         choices.pick("year", "quarter", "month", "week", "day", "dow", "doy"),
                                         generate(timeDomain, depth)),

@@ -101,6 +101,34 @@ class PlanShapeTest {
                         "ROOT: RemoteSource");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sku, (SELECT count(*) FROM sales s WHERE s.product_id = p.product_id) FROM product p ORDER BY unit_cost LIMIT 20",
+                "SELECT sku, n, store_name FROM product p LEFT JOIN (SELECT product_id, count(*) AS n FROM sales GROUP BY 1) t"
+                        + " USING (product_id) LEFT JOIN store ON store_id = n ORDER BY unit_cost DESC LIMIT 20 OFFSET 5",
+                "SELECT * FROM (" + EXPORT + " ORDER BY s.sale_time LIMIT 100) t LIMIT 10",
+                "SELECT product_id, sku, sum(amount) FROM sales JOIN product USING (product_id) GROUP BY 1, 2 ORDER BY 3 LIMIT 10"
+            })
+    void onlyOneTaskFollowsTheLastSortOfATopN(String sql) {
+        for (String rowCount : List.of("0", "200000", "2000000000")) {
+            for (long maxImageSize : List.of(1L, Long.MAX_VALUE)) {
+                QueryPlanner planner = new QueryPlanner(
+                        new RetailCatalog(),
+                        new Configuration(Map.of("planner.partitioned_join_rows", rowCount)),
+                        maxImageSize);
+                for (QueryPlan plan :
+                        List.of(planner.plan(sql), planner.planWithPartitionedJoins(new SqlStatement(sql)))) {
+                    String shape = String.join("; ", describeShape(plan));
+                    assertThat(shape.substring(shape.lastIndexOf("Sort")))
+                            .as(shape)
+                            .doesNotContain("Hash");
+                    assertThat(plan.ordered()).as(shape).isTrue();
+                }
+            }
+        }
+    }
+
     @Test
     void groupsOfTheLookupKeyAreLookedUpAtTheReducers() {
         assertThat(describeShape(

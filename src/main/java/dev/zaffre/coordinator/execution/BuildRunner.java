@@ -2,16 +2,27 @@ package dev.zaffre.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.PlanRunner;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.storage.TableSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the plan of an image build, which may outlive the query that asked for it. Its result has one column. */
-record BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor monitor) implements PlanRunner {
+record BuildRunner(
+        ExecutionServices services,
+        QueryOwner owner,
+        PlanMonitor monitor,
+        Map<Integer, ImageDescriptor> inheritedImages)
+        implements PlanRunner {
+    BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor monitor) {
+        this(services, owner, monitor, Map.of());
+    }
+
     @Override
     public CompletableFuture<List<List<Object>>> run(QueryPlan plan) {
         CompletableFuture<List<List<Object>>> rows = new CompletableFuture<>();
@@ -22,7 +33,7 @@ record BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor mon
             try (tables) {
                 CollectingTarget target =
                         new CollectingTarget(plan.getRoot().root().getOutputTypes());
-                new PlanExecution(plan, tables, services, scope, monitor).run(target);
+                new PlanExecution(plan, tables, services, scope, monitor, inheritedImages).run(target);
                 rows.complete(target.getRows().stream()
                         .map(row -> List.of(requireNonNull(row.getFirst())))
                         .toList());

@@ -87,12 +87,23 @@ final class PlanExecution {
 
     PlanExecution(
             QueryPlan plan, TableSnapshot tables, ExecutionServices services, QueryScope scope, PlanMonitor monitor) {
+        this(plan, tables, services, scope, monitor, Map.of());
+    }
+
+    /** {@code inheritedImages} are the snapshots that the stage which awaits this one has built. */
+    PlanExecution(
+            QueryPlan plan,
+            TableSnapshot tables,
+            ExecutionServices services,
+            QueryScope scope,
+            PlanMonitor monitor,
+            Map<Integer, ImageDescriptor> inheritedImages) {
         this.plan = plan;
         this.tables = tables;
         this.services = services;
         this.scope = scope;
         this.monitor = monitor;
-        images = new PlanImages(plan.images(), services, scope, monitor);
+        images = new PlanImages(plan.images(), inheritedImages, services, scope, monitor);
         buildsImage = plan.fragments().stream().anyMatch(fragment -> fragment.requiredWorkerId() != null);
         retries = new RetryPolicy(System::nanoTime, !buildsImage);
         int workerCount = services.views().getView(false).getMembers().size();

@@ -7,6 +7,8 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.plan.ImageSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,11 +23,21 @@ final class PlanImages {
     private final ExecutionServices services;
     private final QueryScope scope;
     private final PlanMonitor monitor;
-    private @Nullable ImageLease lease;
+
+    /** The snapshots of the enclosing plans, which hold their leases. */
+    private final Map<Integer, ImageDescriptor> inheritedImages;
+
+    private final List<ImageLease> leases = new ArrayList<>();
     private @Nullable AttemptPlacement lastPlacement;
 
-    PlanImages(List<ImageSpec> specs, ExecutionServices services, QueryScope scope, PlanMonitor monitor) {
+    PlanImages(
+            List<ImageSpec> specs,
+            Map<Integer, ImageDescriptor> inheritedImages,
+            ExecutionServices services,
+            QueryScope scope,
+            PlanMonitor monitor) {
         this.specs = specs;
+        this.inheritedImages = inheritedImages;
         this.services = services;
         this.scope = scope;
         this.monitor = monitor;
@@ -33,10 +45,22 @@ final class PlanImages {
 
     /** Returns the descriptors by image id. It waits for the builds of those that are missing. */
     Map<Integer, ImageDescriptor> acquireDescriptors() {
-        if (lease == null) {
-            lease = awaitLease();
+        if (leases.isEmpty()) {
+            specs.stream().filter(PlanImages::isSnapshot).forEachOrdered(spec -> leases.add(awaitLease(List.of(spec))));
+            leases.add(
+                    awaitLease(specs.stream().filter(spec -> !isSnapshot(spec)).toList()));
         }
-        return lease.getDescriptors();
+        return collectDescriptors();
+    }
+
+    private static boolean isSnapshot(ImageSpec spec) {
+        return spec instanceof ImageSpec.QueryImage image && image.isSnapshot();
+    }
+
+    private Map<Integer, ImageDescriptor> collectDescriptors() {
+        Map<Integer, ImageDescriptor> descriptors = new HashMap<>(inheritedImages);
+        leases.forEach(lease -> descriptors.putAll(lease.getDescriptors()));
+        return Map.copyOf(descriptors);
     }
 
     void recordAttempt(AttemptPlacement placement) {
@@ -50,43 +74,45 @@ final class PlanImages {
     void releaseLeaseUnlessIntact() {
         AttemptPlacement placement = lastPlacement;
         lastPlacement = null;
-        if (lease == null
+        if (leases.isEmpty()
                 || placement == null
                 || specs.stream().noneMatch(ImageSpec.QueryImage.class::isInstance)
                 || placement.workers().stream().noneMatch(WorkerSession::isLost)
-                || !hasResponsiveSources(lease, placement)) {
+                || !hasResponsiveSources(placement)) {
             releaseLease();
         }
     }
 
-    private static boolean hasResponsiveSources(ImageLease images, AttemptPlacement placement) {
+    private boolean hasResponsiveSources(AttemptPlacement placement) {
         Set<NodeAddress> addresses = placement.view().getMembers().stream()
                 .filter(WorkerSession::isResponsive)
                 .map(WorkerSession::getAddress)
                 .collect(Collectors.toSet());
-        return images.getDescriptors().values().stream()
+        return collectDescriptors().values().stream()
                 .flatMap(image -> Stream.concat(image.columns().stream(), Stream.of(image.index())))
                 .allMatch(section -> section.content() != null || addresses.contains(section.source()));
     }
 
     void releaseLease() {
-        if (lease != null) {
-            lease.close();
-            lease = null;
-        }
+        leases.forEach(ImageLease::close);
+        leases.clear();
     }
 
-    private ImageLease awaitLease() {
+    /** A failure also releases the earlier leases, because it may stem from the loss of one of their images. */
+    private ImageLease awaitLease(List<ImageSpec> stageSpecs) {
+        Map<Integer, ImageDescriptor> snapshots = collectDescriptors();
         long startNanos = System.nanoTime();
         CompletableFuture<ImageLease> acquisition = services.images()
                 .acquire(
-                        specs,
-                        imageId -> new BuildRunner(services, scope.getOwner(), monitor.getSubqueryMonitor(imageId)));
+                        stageSpecs,
+                        imageId -> new BuildRunner(
+                                services, scope.getOwner(), monitor.getSubqueryMonitor(imageId), snapshots));
         try {
             ImageLease acquired = scope.await(acquisition);
             monitor.addImageWait(System.nanoTime() - startNanos);
             return acquired;
         } catch (ZaffreException failure) {
+            releaseLease();
             acquisition.cancel(false);
             var _ = acquisition.thenAccept(ImageLease::close);
             throw failure;

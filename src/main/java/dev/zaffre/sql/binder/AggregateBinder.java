@@ -21,6 +21,7 @@ import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Expand;
 import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.parser.Operation;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class AggregateBinder {
     private final ColumnRegistry columns;
     private final LogicalAggregate node;
     private final BoundRelation input;
+    private final List<OrderKey> inputOrder;
     private final Map<ColumnReference, Expression> arguments = new LinkedHashMap<>();
     private final Accumulators accumulators;
     private final ColumnReference groupingSetIndex;
@@ -48,7 +50,8 @@ final class AggregateBinder {
         this.context = context;
         this.columns = context.columns;
         this.node = node;
-        this.input = input;
+        this.input = input.removeOrder();
+        this.inputOrder = Relations.findOrder(input.relation());
         this.accumulators = new Accumulators(columns);
         this.groupingSetIndex = columns.create(toLiteral(0));
     }
@@ -68,6 +71,7 @@ final class AggregateBinder {
         OrderedAggregates orderedAggregates = new OrderedAggregates(
                 columns,
                 groupKeys,
+                inputOrder,
                 accumulators,
                 calls.stream().map(function -> getOperation(function).name()).toList(),
                 calls.stream().anyMatch(AggregateBinder::isDistinct));
@@ -136,8 +140,7 @@ final class AggregateBinder {
                 columns.assign(applyFilter.apply(value), arguments),
                 isDistinct && primitive != MIN && primitive != MAX,
                 type);
-        return new AggregateFunctions(primitives, isDistinct, context.isInRepeatedQuery)
-                .bind(countsDistinct ? "count" : name, values);
+        return new AggregateFunctions(primitives, isDistinct).bind(countsDistinct ? "count" : name, values);
     }
 
     /** Returns the argument's definition where FILTER must keep it from failing, or its type is still open. */

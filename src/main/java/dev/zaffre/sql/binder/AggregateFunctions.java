@@ -4,7 +4,6 @@ import static dev.zaffre.plan.AggregateCall.Function.COUNT;
 import static dev.zaffre.plan.AggregateCall.Function.MAX;
 import static dev.zaffre.plan.AggregateCall.Function.MIN;
 import static dev.zaffre.plan.AggregateCall.Function.SUM;
-import static dev.zaffre.sql.binder.Arithmetic.add;
 import static dev.zaffre.sql.binder.Arithmetic.decrement;
 import static dev.zaffre.sql.binder.Arithmetic.divide;
 import static dev.zaffre.sql.binder.Arithmetic.multiply;
@@ -26,12 +25,8 @@ import dev.zaffre.sql.logical.Types;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/**
- * Expresses an aggregate function that needs no order with the engine's primitives, for a group or a window's frame.
- *
- * @param isRepeated whether a DOUBLE sum must not depend on the order of the rows
- */
-record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isRepeated) {
+/** Expresses an aggregate function that needs no order with the engine's primitives, for a group or a window's frame. */
+record AggregateFunctions(Primitives primitives, boolean isDistinct) {
     /** The widest input whose variance is computed from exact sums. */
     private static final int MAX_EXACT_VARIANCE_DIGITS = 12;
 
@@ -83,10 +78,6 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
             return accumulate(SUM, isNarrow ? Type.BIGINT : Type.decimal(Type.MAX_PRECISION, type.scale()));
         }
 
-        Expression sumPrecisely() {
-            return Repeatability.computePreciseSum(count(), sumPowers());
-        }
-
         ColumnReference sumPowers() {
             return map(number -> cast(number, Type.DOUBLE)).accumulate(Function.POWER_SUMS, Type.VARBINARY);
         }
@@ -100,31 +91,25 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
         if (!Types.isApproximate(number.value.type())) {
             return number.sumExactly();
         }
-        return isRepeated ? number.sumPrecisely() : number.accumulate(SUM, Type.DOUBLE);
+        return number.accumulate(SUM, Type.DOUBLE);
     }
 
-    /**
-     * Sums the products of the deviations. The sum of the plain products cancels if both means exceed the deviations. A quarter of the
-     * squared deviations of y + x minus those of y - x does not, but rounds away a much smaller argument.
-     */
+    /** Sums the products of the deviations from the means. That is exactly 0 if either argument is constant. */
     private Expression sumDeviationProducts(Input dependent, Input independent) {
-        Expression dependentSum = dependent.sumPrecisely();
-        Expression independentSum = independent.sumPrecisely();
-        Expression fromProducts = subtract(
-                new Input(multiply(dependent.value, independent.value), primitives).sumPrecisely(),
-                divideIfPositive(multiply(dependentSum, independentSum), dependent.count()));
-        Expression fromSquares = divide(
-                subtract(
-                        sumApproximateDeviations(new Input(add(dependent.value, independent.value), primitives)),
-                        sumApproximateDeviations(new Input(subtract(dependent.value, independent.value), primitives))),
-                toLiteral(4));
-        Expression minSquaredSum = Functions.bind(
-                "least", List.of(multiply(dependentSum, dependentSum), multiply(independentSum, independentSum)));
-        Expression maxDeviations = Functions.bind(
-                "greatest", List.of(sumApproximateDeviations(dependent), sumApproximateDeviations(independent)));
-        Expression hasSmallMean =
-                Operators.bind("<", List.of(minSquaredSum, multiply(maxDeviations, dependent.count())));
-        return Functions.bind("coalesce", List.of(choose(hasSmallMean, fromProducts), fromSquares));
+        Expression dependentDeviations = sumApproximateDeviations(dependent);
+        Expression independentDeviations = sumApproximateDeviations(independent);
+        Expression error = call(ScalarFunction.PRODUCT_ERROR, Type.DOUBLE, dependent.value, independent.value);
+        return choose(
+                Operators.bind("in", List.of(toLiteral(0), dependentDeviations, independentDeviations)),
+                multiply(dependentDeviations, independentDeviations),
+                call(
+                        ScalarFunction.DEVIATION_PRODUCT_SUM,
+                        Type.DOUBLE,
+                        dependent.sumPowers(),
+                        independent.sumPowers(),
+                        new Input(multiply(dependent.value, independent.value), primitives).sumPowers(),
+                        new Input(error, primitives).accumulate(SUM, Type.DOUBLE),
+                        cast(dependent.count(), Type.DOUBLE)));
     }
 
     private Expression bindCovariance(String name, List<Expression> arguments) {
@@ -146,7 +131,9 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct, boolean isR
                         List.of(multiply(sumApproximateDeviations(dependent), sumApproximateDeviations(independent))));
             default -> sumApproximateDeviations(independent);
         };
-        Expression quotient = divideIfPositive(productSum, divisor);
+        Expression quotient = choose(
+                test(ScalarFunction.GREATER_THAN, dependent.count(), toLiteral(0)),
+                divideIfPositive(productSum, divisor));
         return name.equals("regr_intercept")
                 ? subtract(bindAverage(dependent), multiply(quotient, bindAverage(independent)))
                 : quotient;

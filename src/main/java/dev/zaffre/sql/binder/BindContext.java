@@ -6,10 +6,13 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParsedQuery;
 import dev.zaffre.sql.parser.RewrittenSql;
+import dev.zaffre.sql.parser.TypeName;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -26,11 +29,20 @@ final class BindContext {
     final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
     final Estimator estimator;
+    final Repeatability repeatability;
+    final ExtractedFields extractedFields = new ExtractedFields();
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
 
-    /** Whether the node that is being bound has copies in the query that must give the same rows. */
-    boolean isInRepeatedQuery;
+    /** In a correlated subquery, a random value of the outer row, from which each call of {@code random} derives its own. */
+    @Nullable
+    Expression outerRowSeed;
+
+    /** The merged columns of USING that need a cast to the common type of their two sides. */
+    final Map<Operation.MergedColumn, TypeName> mergedColumnTypes = new HashMap<>();
+
+    /** The latest column of each seed. A repeated expression, such as an alias in HAVING, reads it again. */
+    final Map<Long, ColumnReference> randomColumnsBySeed = new HashMap<>();
 
     private final Map<Integer, Long> seedsByLineNumber = new HashMap<>();
     private @Nullable LocalDateTime startTime;
@@ -41,6 +53,7 @@ final class BindContext {
         this.columns = columns;
         this.uniqueKeys = uniqueKeys;
         this.estimator = estimator;
+        this.repeatability = new Repeatability(columns, uniqueKeys);
     }
 
     /** Returns the time in UTC, which is the same throughout the query. */

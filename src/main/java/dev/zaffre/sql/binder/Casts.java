@@ -15,6 +15,8 @@ import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.TypeName;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 
 /** Explicit casts, with PostgreSQL's type names. */
 final class Casts {
@@ -49,6 +51,15 @@ final class Casts {
             case TIMESTAMP -> roundSeconds(result, target.parameters().getFirst());
             default -> result;
         };
+    }
+
+    /** Returns the common type of the sides of a column of USING, if it computes differently from {@code ownType}. */
+    static Optional<TypeName> findMergedType(Type ownType, Type otherType) {
+        return Optional.ofNullable(Types.findCommonType(ownType, otherType))
+                .filter(type -> type.kind() != ownType.kind() && !type.isInteger())
+                .map(type -> new TypeName(
+                        type.kind().name().toLowerCase(Locale.ROOT),
+                        type.isExactNumeric() ? List.of(type.precision(), type.scale()) : List.of()));
     }
 
     private static Expression convert(Expression value, Type type) {

@@ -17,7 +17,9 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Repeatability;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -37,11 +39,13 @@ final class Decorrelator {
     private record Separated(Relation relation, List<Expression> conjuncts) {}
 
     private final ColumnRegistry columns;
+    private final Repeatability repeatability;
     private final BitSet outerIds;
     private Relation outer;
 
-    Decorrelator(ColumnRegistry columns, Relation outer) {
-        this.columns = columns;
+    Decorrelator(BindContext context, Relation outer) {
+        this.columns = context.columns;
+        this.repeatability = context.repeatability;
         this.outer = outer;
         this.outerIds = Relations.findOutputs(outer);
     }
@@ -94,10 +98,11 @@ final class Decorrelator {
 
     /** Evaluates {@code query} for each distinct combination of the outer values that it reads. */
     DomainJoin bindToDomain(Relation query) {
-        Relations.checkSize(outer);
+
         Relations.checkSize(query);
-        outer = Repeatability.makeRepeatable(outer, columns);
+
         BitSet readIds = Relations.intersect(findFreeIds(query), outerIds);
+        outer = repeatability.makeRepeatable(outer, columns.list(readIds));
         return DomainJoin.create(columns, findSource(outer, readIds), columns.list(readIds), query);
     }
 
@@ -121,9 +126,9 @@ final class Decorrelator {
                 yield new Separated(
                         Relations.filter(input.relation(), remaining), concatenate(input.conjuncts(), correlated));
             }
-            case Extend extend -> {
-                Separated input = pullUp(extend.input());
-                yield new Separated(new Extend(input.relation(), extend.assignments()), input.conjuncts());
+            case Extend _, RandomColumn _ -> {
+                Separated input = pullUp(Relations.listInputs(relation).getFirst());
+                yield new Separated(Relations.mapInputs(relation, _ -> input.relation()), input.conjuncts());
             }
             case Join join when join.kind() != JoinKind.FULL -> pullUpFromJoin(join);
             case Aggregate aggregate

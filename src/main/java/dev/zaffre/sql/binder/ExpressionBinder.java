@@ -15,7 +15,6 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Relation;
-import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
@@ -24,6 +23,7 @@ import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.ParameterType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,12 +54,13 @@ final class ExpressionBinder {
 
     private static final Pattern QUANTIFIED_COMPARISON = Pattern.compile("([<=>]+) (some|all)");
     private static final Set<String> ADDITIVE_OPERATORS = Set.of("+", "-");
-    private static final Set<String> FIELD_FUNCTIONS = Set.of("extract", "date_part");
+    static final Set<String> FIELD_FUNCTIONS = Set.of("extract", "date_part");
 
     private final BindContext context;
     private final List<ColumnReference> fields;
     private final SubqueryBinder subqueries;
     private final Map<RexNode, Expression> windowResults;
+    private final IdentityHashMap<RexNode, Type> types = new IdentityHashMap<>();
     /** True for the rows that reach the branch of CASE or COALESCE that is being bound, if it has a subquery. */
     private Expression branchCondition = TRUE;
 
@@ -108,7 +109,7 @@ final class ExpressionBinder {
     }
 
     Expression bind(RexNode node) {
-        return switch (node) {
+        Expression value = switch (node) {
             case RexInputRef field -> context.requireSupported(fields.get(field.getIndex()));
             case RexDynamicParam parameter -> requireNonNull(context.parameters.get(parameter.getIndex()));
             // Calcite adds TRUE for a cross join.
@@ -116,6 +117,8 @@ final class ExpressionBinder {
             case RexCall call -> Scalars.checkSize(bindCall(call));
             default -> throw createUnsupportedError("LATERAL references and nested fields are not supported");
         };
+        types.put(node, value.type());
+        return value;
     }
 
     private Expression bindCall(RexCall call) {
@@ -136,6 +139,13 @@ final class ExpressionBinder {
                 yield context.locateErrors(subquery.lineNumber(), () -> subqueries.bindScalar(query));
             }
             case Operation.Named named -> context.locateErrors(named.lineNumber(), prepare(named, call));
+            case Operation.MergedColumn column -> {
+                List<Expression> sides = bindAll(call.getOperands());
+                Casts.findMergedType(sides.getFirst().type(), sides.getLast().type())
+                        .ifPresent(type -> context.mergedColumnTypes.put(column, type));
+                yield context.locateErrors(column.lineNumber(), () -> Operators.bind("=", sides));
+            }
+            case Operation.WithReference _ -> TRUE;
             case Operation.Window _, Operation.Aggregate _ -> {
                 Expression result = windowResults.get(call);
                 if (result == null) {
@@ -153,8 +163,11 @@ final class ExpressionBinder {
         List<RexNode> operands = call.getOperands();
         return switch (function.name()) {
             case "random" ->
-                () -> windowResults.computeIfAbsent(call, _ -> bindRandom(operands, function.lineNumber()));
-            case "at_timezone" -> () -> TimeZones.bindConversion(operands, bindAll(operands));
+                () -> {
+                    Functions.requireArgumentCount("random", operands, 0, 0);
+                    return subqueries.drawRandomValue(function.lineNumber(), fields);
+                };
+            case "at_timezone" -> () -> new TimeZones(types).bindConversion(operands, bindAll(operands));
             case Operation.SERIES ->
                 () -> {
                     BoundRelation series = Series.bind(operands, this, context.columns);
@@ -163,22 +176,6 @@ final class ExpressionBinder {
                 };
             default -> prepareOperator(function.name(), call);
         };
-    }
-
-    private Expression bindRandom(List<RexNode> operands, int lineNumber) {
-        Functions.requireArgumentCount("random", operands, 0, 0);
-        RandomColumn random =
-                new RandomColumn(getInput(0), context.columns.create(Type.DOUBLE), context.drawSeed(lineNumber));
-        subqueries.setInput(
-                0,
-                context.isInRepeatedQuery
-                        ? Repeatability.replaceRandomColumn(
-                                random,
-                                context.columns.list(
-                                        Relations.intersect(Relations.findIds(fields), Relations.findOutputs(random))),
-                                context.columns)
-                        : random);
-        return random.column();
     }
 
     private Supplier<Expression> prepareOperator(String name, RexCall call) {
@@ -228,8 +225,20 @@ final class ExpressionBinder {
             case "current_date" -> cast(context.readClock(), Type.DATE);
             case Operation.ROW_KEY -> Functions.encodeRow(values);
             case "row" -> throw createUnsupportedError("Row values are supported only in comparisons and IN");
+            case "/" -> bindDivision(operands, values);
             default -> Operators.bind(name, values);
         };
+    }
+
+    private Expression bindDivision(List<RexNode> operands, List<Expression> values) {
+        boolean keepsFraction =
+                operands.stream().anyMatch(operand -> context.extractedFields.contains(operand, fields));
+        return Operators.bind(
+                "/",
+                values.stream()
+                        .map(value ->
+                                keepsFraction && value.type().isInteger() ? Arithmetic.castToDecimal(value) : value)
+                        .toList());
     }
 
     private List<Expression> bindOperands(String name, List<RexNode> operands) {
@@ -358,7 +367,7 @@ final class ExpressionBinder {
             Expression text = bind(operands.getFirst());
             return context.locateErrors(conversion.lineNumber(), () -> {
                 if (text instanceof Literal literal && literal.getValue() instanceof String value) {
-                    return Interval.parse(value);
+                    return Interval.parse(value, conversion.target().intervalField());
                 }
                 throw Interval.createMisuseError();
             });
@@ -377,8 +386,20 @@ final class ExpressionBinder {
         List<Expression> arguments = bindAll(getOperands(node));
         for (int i = 0; i < arguments.size(); i++) {
             context.parameters.put(subquery.parameterIndexes().get(i), arguments.get(i));
+            context.extractedFields.addParameter(
+                    subquery.parameterIndexes().get(i), getOperands(node).get(i), fields);
         }
-        return new RelationBinder(context).bindRoot(subquery.query()).removeOrder();
+        Expression enclosingSeed = context.outerRowSeed;
+        context.outerRowSeed = subquery.isRandomForEachRow()
+                ? subqueries.drawRandomValue(
+                        subquery.lineNumber(), fields, List.of(subqueries.findInputIndex(Relations.findIds(arguments))))
+                : null;
+        RelationBinder binder = new RelationBinder(context);
+        BoundRelation query = binder.bindRoot(subquery.query());
+        context.outerRowSeed = enclosingSeed;
+        context.extractedFields.addSubquery(
+                subquery.lineNumber(), query.fields().getFirst());
+        return binder.makeCopiesAgree(query, subquery.lineNumber()).removeOrder();
     }
 
     private List<Expression> bindRow(RexNode node) {

@@ -4,7 +4,9 @@ import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.WindowFrame;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Scalars;
@@ -61,15 +63,32 @@ record FrameBinder(WindowDefinition definition, List<OrderKey> order, Expression
         } else {
             // A decimal has room for the sum.
             Expression widened = key.type().isInteger() ? Arithmetic.castToDecimal(key) : key;
-            value = Operators.bind(subtracts ? "-" : "+", List.of(widened, requireNonNegative(binder.bind(offset))));
+            Expression distance = requireNonNegative(Coercions.adapt(binder.bind(offset), key.type()));
+            value = Operators.bind(
+                    subtracts ? "-" : "+",
+                    List.of(isConstant(distance, Double.POSITIVE_INFINITY) ? takeSign(widened) : widened, distance));
         }
         return new WindowFrame.Bound(
                 WindowFrame.Kind.VALUE, 0, windows.addArgument(cast(key, value.type())), windows.addArgument(value));
     }
 
+    /** Keeps NULL and NaN, and makes every other {@code key} finite, so that an infinite offset cannot cancel it. */
+    private static Expression takeSign(Expression key) {
+        Expression number = cast(key, Type.DOUBLE);
+        return Scalars.choose(
+                Operators.bind("=", List.of(number, Literal.of(Type.DOUBLE, Double.NaN))),
+                number,
+                Functions.bind("sign", List.of(number)));
+    }
+
+    private static boolean isConstant(Expression offset, double value) {
+        return cast(offset, Type.DOUBLE).equals(Literal.of(Type.DOUBLE, value));
+    }
+
     private static Expression requireNonNegative(Expression offset) {
-        if (!Operators.bind(">=", List.of(offset, toLiteral(0))).equals(Scalars.TRUE)) {
-            throw createInvalidError("The offset of a frame must be a constant that is neither NULL nor negative");
+        if (isConstant(offset, Double.NaN)
+                || !Operators.bind(">=", List.of(offset, toLiteral(0))).equals(Scalars.TRUE)) {
+            throw createInvalidError("The offset of a frame must be a constant that is not NULL, NaN or negative");
         }
         return offset;
     }

@@ -41,6 +41,11 @@ record Interval(Expression months, Expression days, Expression microseconds) {
 
     /** Parses a text such as {@code 1 year 2 months} or {@code 1 day 02:30:00}. */
     static Interval parse(String text) {
+        return parse(text, "second");
+    }
+
+    /** Parses the text of a type such as {@code interval day}, which drops what is smaller than its {@code lastField}. */
+    static Interval parse(String text, String lastField) {
         String normalized = text.strip().toLowerCase(Locale.ROOT);
         boolean isNegated = normalized.endsWith(" ago");
         int end = normalized.length() - (isNegated ? " ago".length() : 0);
@@ -53,14 +58,29 @@ record Interval(Expression months, Expression days, Expression microseconds) {
             fields.add(field.toMatchResult());
         }
         Interval sum = new Interval(toLiteral(0), toLiteral(0), toLiteral(0));
-        // A number without a unit counts seconds at the end, and days before a time.
-        String defaultUnit = "second";
+        // A number without a unit counts lastField at the end, and days before a time.
+        String defaultUnit = lastField;
         for (MatchResult match : fields.reversed()) {
             Interval term = parseField(match, defaultUnit);
             sum = sum.add(match.group("sign").equals("-") ? term.negate() : term);
             defaultUnit = match.group("hour") == null ? "" : "day";
         }
-        return isNegated ? sum.negate() : sum;
+        return (isNegated ? sum.negate() : sum).truncateTo(lastField);
+    }
+
+    private Interval truncateTo(String lastField) {
+        return switch (lastField) {
+            case "year" -> new Interval(removeRemainder(months, 12), toLiteral(0), toLiteral(0));
+            case "month" -> new Interval(months, toLiteral(0), toLiteral(0));
+            case "day" -> new Interval(months, days, toLiteral(0));
+            case "hour" -> new Interval(months, days, removeRemainder(microseconds, 3_600 * SECOND));
+            case "minute" -> new Interval(months, days, removeRemainder(microseconds, 60 * SECOND));
+            default -> this;
+        };
+    }
+
+    private static Expression removeRemainder(Expression field, long divisor) {
+        return Arithmetic.subtract(field, call(ScalarFunction.MODULO, Type.BIGINT, field, toLiteral(divisor)));
     }
 
     private static Interval parseField(MatchResult field, String defaultUnit) {

@@ -61,6 +61,10 @@ final class OrderedAggregates {
 
     private final ColumnRegistry columns;
     private final List<ColumnReference> groupKeys;
+
+    /** The order of a derived table, in which a concatenation without its own reads the rows. */
+    private final List<OrderKey> inputOrder;
+
     private final Accumulators accumulators;
     private final Set<ColumnReference> inputs = new LinkedHashSet<>();
 
@@ -85,6 +89,7 @@ final class OrderedAggregates {
     OrderedAggregates(
             ColumnRegistry columns,
             List<ColumnReference> groupKeys,
+            List<OrderKey> inputOrder,
             Accumulators accumulators,
             List<String> names,
             boolean hasDistinct) {
@@ -94,6 +99,7 @@ final class OrderedAggregates {
         frequency = columns.create(Type.BIGINT);
         this.columns = columns;
         this.groupKeys = groupKeys;
+        this.inputOrder = inputOrder;
         this.accumulators = accumulators;
         valueWindows = new WindowBuilder(columns, _ -> false);
         groupWindows = new WindowBuilder(columns, _ -> false);
@@ -163,7 +169,7 @@ final class OrderedAggregates {
     }
 
     private Relation addWindows(Relation rows) {
-        Relation numbered = groupWindows.build(valueWindows.build(rows, null), null);
+        Relation numbered = groupWindows.build(valueWindows.build(rows));
         // The filter lets the planner drop most rows before the sort.
         boolean readsOneRow = hasOnlyExtremes && selections.size() == 1;
         return Relations.extend(readsOneRow ? new Filter(numbered, List.copyOf(selections)) : numbered, selectedValues);
@@ -230,8 +236,12 @@ final class OrderedAggregates {
                 ? ""
                 : Functions.requireConstantText(arguments.getLast(), "The separator of " + operation.name());
         ColumnReference value = addInput.apply(arguments.getFirst());
-        List<OrderKey> order = groupWindows.addOrder(
-                operands.stream().skip(arguments.size()).map(addInput).toList(), operation.directions());
+        List<OrderKey> order = operation.directions().isEmpty() && !isDistinct
+                ? inputOrder.stream()
+                        .map(key -> new OrderKey(addInput.apply(key.column()), key.descending(), key.nullsFirst()))
+                        .toList()
+                : groupWindows.addOrder(
+                        operands.stream().skip(arguments.size()).map(addInput).toList(), operation.directions());
         Expression part = call(ScalarFunction.CONCAT, Type.VARCHAR, toLiteral(separator), cast(value, Type.VARCHAR));
         if (isDistinct) {
             part = choose(

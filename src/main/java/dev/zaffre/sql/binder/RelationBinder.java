@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
@@ -70,8 +71,17 @@ public final class RelationBinder {
             ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys, Estimator estimator) {
         BindContext context = new BindContext(query, columns, uniqueKeys, estimator);
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
+        Optional<ParsedQuery> withCasts = query.castMergedColumns().apply(context.mergedColumnTypes);
+        if (withCasts.isPresent()) {
+            return bind(withCasts.get(), columns, uniqueKeys, estimator);
+        }
         Relations.checkSize(root.relation());
-        return new LogicalQuery(root.relation(), root.fields(), query.columnNames(), context.isVolatile());
+        return new LogicalQuery(
+                new ReproducibleSums(columns).rewrite(root.relation()),
+                root.fields(),
+                query.columnNames(),
+                context.isVolatile(),
+                context.repeatability);
     }
 
     BoundRelation bindRoot(RelRoot root) {
@@ -82,17 +92,12 @@ public final class RelationBinder {
     }
 
     private BoundRelation bindNode(RelNode node) {
-        boolean wasInRepeatedQuery = context.isInRepeatedQuery;
-        context.isInRepeatedQuery |= context.query.repeatedNodes().contains(node);
-        BoundRelation bound = bindOperator(node);
-        context.isInRepeatedQuery = wasInRepeatedQuery;
-        return bound;
-    }
-
-    private BoundRelation bindOperator(RelNode node) {
         return switch (node) {
             case LogicalTableScan scan -> bindScan(context.query.getTable(scan));
             case LogicalValues placeholder -> bindPlaceholder(placeholder);
+            case LogicalFilter filter
+            when ExpressionBinder.findOperation(filter.getCondition()) instanceof Operation.WithReference reference ->
+                bindWithQuery(filter.getInput(), reference);
             case LogicalFilter filter ->
                 hasWindowFilters(filter)
                         ? bindProject(
@@ -101,16 +106,37 @@ public final class RelationBinder {
                         : bindCondition(bindNode(filter.getInput()), filter.getCondition());
             case LogicalProject project -> bindProject(project.getInput(), project.getProjects());
             case LogicalJoin join -> bindJoin(join);
-            case LogicalAggregate aggregate ->
-                new AggregateBinder(
-                                context,
-                                aggregate,
-                                bindNode(aggregate.getInput()).removeOrder())
-                        .bind();
+            case LogicalAggregate aggregate -> bindAggregate(aggregate);
             case LogicalSort sort -> bindSort(sort);
             case SetOp operation -> bindSetOperation(operation);
             default -> throw createUnsupportedError("LATERAL references are not supported");
         };
+    }
+
+    private BoundRelation bindWithQuery(RelNode query, Operation.WithReference reference) {
+        Expression enclosingSeed = context.outerRowSeed;
+        context.outerRowSeed = reference.isDefinedOutsideSubquery() ? null : enclosingSeed;
+        BoundRelation bound = bindNode(query);
+        context.outerRowSeed = enclosingSeed;
+        return makeCopiesAgree(bound, reference.lineNumber());
+    }
+
+    /** Makes the WITH query or subquery at {@code lineNumber} repeatable, if {@code query} is one of several copies. */
+    BoundRelation makeCopiesAgree(BoundRelation query, int lineNumber) {
+        if (!context.query.repeatedLineNumbers().contains(lineNumber)) {
+            return query;
+        }
+        Relation rows = context.repeatability.makeRepeatable(query.relation(), query.fields());
+        List<OrderKey> order = Relations.findOrder(query.relation());
+        boolean keepsOrder = Collections.indexOfSubList(Relations.findOrder(rows), order) == 0;
+        return new BoundRelation(keepsOrder ? rows : new Sort(rows, order, 0, Relation.UNLIMITED), query.fields());
+    }
+
+    private BoundRelation bindAggregate(LogicalAggregate aggregate) {
+        BoundRelation input = bindNode(aggregate.getInput());
+        BoundRelation groups = new AggregateBinder(context, aggregate, input).bind();
+        context.extractedFields.addAggregate(aggregate, input.fields(), groups.fields());
+        return groups;
     }
 
     private BoundRelation bindScan(TableSchema table) {
@@ -165,11 +191,15 @@ public final class RelationBinder {
                 continue;
             }
             Expression value = binder.bind(projection);
-            if (value instanceof ColumnReference column && input.fields().contains(column)) {
+            boolean isExtracted = context.extractedFields.contains(projection, input.fields());
+            if (value instanceof ColumnReference column
+                    && input.fields().contains(column)
+                    && isExtracted == context.extractedFields.contains(column)) {
                 fields.add(column);
             } else {
                 fields.add(columns.create(value));
                 assignments.put(fields.getLast(), value);
+                context.extractedFields.addColumnIf(isExtracted, fields.getLast());
             }
         }
         return new BoundRelation(Relations.extend(binder.getInput(0), assignments), fields);
@@ -210,9 +240,7 @@ public final class RelationBinder {
                 order,
                 getRowCount(sort.offset, 0),
                 getRowCount(sort.fetch, Relation.UNLIMITED));
-        return new BoundRelation(
-                context.isInRepeatedQuery ? Relations.breakTies(bound, input.fields(), columns) : bound,
-                input.fields());
+        return new BoundRelation(bound, input.fields());
     }
 
     private static long getRowCount(@Nullable RexNode count, long defaultValue) {
@@ -220,10 +248,17 @@ public final class RelationBinder {
     }
 
     private BoundRelation bindSetOperation(SetOp operation) {
-        SetOperations operations = new SetOperations(context);
+
         List<BoundRelation> inputs = listOperands(operation)
                 .map(input -> bindNode(input).removeOrder())
                 .toList();
+        BoundRelation result = combineInputs(operation, inputs);
+        inputs.forEach(input -> context.extractedFields.addCopies(input.fields(), result.fields()));
+        return result;
+    }
+
+    private BoundRelation combineInputs(SetOp operation, List<BoundRelation> inputs) {
+        SetOperations operations = new SetOperations(context);
         if (operation.kind == SqlKind.UNION) {
             return operation.all ? operations.unionAll(inputs) : operations.union(inputs);
         }

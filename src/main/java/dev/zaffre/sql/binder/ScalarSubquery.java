@@ -34,7 +34,7 @@ import java.util.function.Function;
 record ScalarSubquery(Relation relation, Expression value) {
     static ScalarSubquery join(BindContext context, Relation outer, Relation query, ColumnReference field) {
         ColumnRegistry columns = context.columns;
-        Decorrelator decorrelator = new Decorrelator(columns, outer);
+        Decorrelator decorrelator = new Decorrelator(context, outer);
         Decomposition parts = Decomposition.of(query);
         Expression value = parts.inline(field);
         ColumnReference result = columns.create(field);
@@ -57,7 +57,13 @@ record ScalarSubquery(Relation relation, Expression value) {
                 && sort.offset() == 0
                 && sort.limit() == 1
                 && parts.conjuncts().isEmpty()) {
-            return joinFirstRow(columns, decorrelator, sort, value);
+            List<Expression> readValues = Relations.concatenate(Relations.listExpressions(sort), List.of(value));
+            return joinFirstRow(
+                    columns,
+                    decorrelator,
+                    context.repeatability.makeRepeatable(sort.input(), readValues),
+                    sort.order(),
+                    value);
         }
         Relation rows = Relations.filter(parts.base(), parts.conjuncts());
         ColumnReference isPresent = columns.create(Type.BOOLEAN);
@@ -96,11 +102,10 @@ record ScalarSubquery(Relation relation, Expression value) {
 
     /** Evaluates ORDER BY with LIMIT 1 by keeping, for one key after the other, the rows that have its first value. */
     private static ScalarSubquery joinFirstRow(
-            ColumnRegistry columns, Decorrelator decorrelator, Sort sort, Expression value) {
+            ColumnRegistry columns, Decorrelator decorrelator, Relation rows, List<OrderKey> order, Expression value) {
         ColumnReference field = columns.create(value);
-        DomainJoin candidates = decorrelator.bindToDomain(
-                new Extend(Repeatability.makeRepeatable(sort.input(), columns), Map.of(field, value)));
-        for (OrderKey key : sort.order()) {
+        DomainJoin candidates = decorrelator.bindToDomain(new Extend(rows, Map.of(field, value)));
+        for (OrderKey key : order) {
             candidates = keepFirstValue(columns, candidates, key);
             Relations.checkSize(candidates.relation());
         }

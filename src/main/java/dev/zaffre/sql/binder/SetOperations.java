@@ -94,7 +94,7 @@ record SetOperations(BindContext context) {
                 ? concatenate(fields, List.of(windows.addRowNumber(new WindowBuilder.Keys(all.fields(), List.of()))))
                 : fields;
         return new BoundRelation(
-                new Filter(new Aggregate(windows.build(all.relation(), null), keys, sides), conjuncts), fields);
+                new Filter(new Aggregate(windows.build(all.relation()), keys, sides), conjuncts), fields);
     }
 
     private BoundRelation tagSide(BoundRelation input, Literal isRight) {

@@ -26,6 +26,7 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
@@ -76,6 +77,34 @@ final class SubqueryBinder {
         return new BoundRelation(guarded, query.fields());
     }
 
+    /** Returns a random value for each row, or in the condition of an outer join for each pair of rows. */
+    Expression drawRandomValue(int lineNumber, List<ColumnReference> fields) {
+        // A lookup table has at most one match.
+        boolean hasPairs = inputs.size() > 1
+                && !(Decomposition.of(inputs.getLast()).base() instanceof Scan scan
+                        && scan.table().lookupKey() != null);
+        return drawRandomValue(lineNumber, fields, hasPairs ? List.of(0, 1) : List.of(0));
+    }
+
+    /** Returns a random value for each combination of an outer row and rows of the inputs at {@code inputIndexes}. */
+    Expression drawRandomValue(int lineNumber, List<ColumnReference> fields, List<Integer> inputIndexes) {
+        List<Expression> values = new ArrayList<>();
+        for (int index : inputIndexes) {
+            long seed = context.drawSeed(lineNumber) + index;
+            ColumnReference column = context.randomColumnsBySeed.get(seed);
+            if (column == null || !Relations.findOutputs(inputs.get(index)).get(column.index())) {
+                column = columns.create(Type.DOUBLE);
+                context.randomColumnsBySeed.put(seed, column);
+                inputs.set(index, new RandomColumn(inputs.get(index), column, seed, fields));
+            }
+            values.add(column);
+        }
+        if (context.outerRowSeed != null) {
+            values.add(context.outerRowSeed);
+        }
+        return values.size() == 1 ? values.getFirst() : Scalars.call(ScalarFunction.UNIFORM_HASH, Type.DOUBLE, values);
+    }
+
     Expression bindExists(Relation query) {
         Relations.checkSize(query);
         Decomposition parts = Decomposition.of(query);
@@ -105,14 +134,16 @@ final class SubqueryBinder {
         if (key != null && lookup == null && Decorrelator.findFreeIds(query).isEmpty()) {
             return bindNullAwareMark(key, query);
         }
-        Expression isTrue = bindExists(new Filter(query, Scalars.toConjuncts(comparison)));
-        Expression isUnknown =
-                key != null && lookup != null && parts.inline(key.right()).equals(lookup.findLookupKey())
-                        ? Scalars.choose(
-                                test(ScalarFunction.IS_NULL, key.left()),
-                                testHasRows(lookup, parts.conjuncts(), key.left()),
-                                Scalars.FALSE)
-                        : testIsUnknownForAnyRow(comparison, query);
+        boolean comparesLookupKey =
+                key != null && lookup != null && parts.inline(key.right()).equals(lookup.findLookupKey());
+        Relation rows = comparesLookupKey ? query : context.repeatability.makeRepeatable(query, List.of(comparison));
+        Expression isTrue = bindExists(new Filter(rows, Scalars.toConjuncts(comparison)));
+        Expression isUnknown = comparesLookupKey && key != null && lookup != null
+                ? Scalars.choose(
+                        test(ScalarFunction.IS_NULL, key.left()),
+                        testHasRows(lookup, parts.conjuncts(), key.left()),
+                        Scalars.FALSE)
+                : testIsUnknownForAnyRow(comparison, rows);
         return or(List.of(isTrue, and(List.of(isUnknown, NULL_BOOLEAN))));
     }
 
@@ -141,7 +172,8 @@ final class SubqueryBinder {
             return error;
         }
         Map<ColumnReference, ColumnReference> copies = new LinkedHashMap<>();
-        Relation sample = new Sort(Relations.copyScan(source, columns, copies), List.of(), 0, KEY_SAMPLE_SIZE);
+        Relation sample =
+                context.repeatability.createSample(Relations.copyScan(source, columns, copies), KEY_SAMPLE_SIZE);
         Expression isMatch = test(
                 ScalarFunction.EQUAL, Scalars.substitute(probeKey, copies), requireNonNull(lookup.findLookupKey()));
         return Scalars.choose(
@@ -220,10 +252,11 @@ final class SubqueryBinder {
 
     private void attach(Relation query, Function<Decorrelator, Relation> joiner) {
         int index = findInputIndex(Decorrelator.findFreeIds(query));
-        inputs.set(index, joiner.apply(new Decorrelator(columns, inputs.get(index))));
+        inputs.set(index, joiner.apply(new Decorrelator(context, inputs.get(index))));
     }
 
-    private int findInputIndex(BitSet outerIds) {
+    /** Returns the index of the input that has {@code outerIds}. */
+    int findInputIndex(BitSet outerIds) {
         int[] indexes = IntStream.range(0, inputs.size())
                 .filter(index -> Relations.findOutputs(inputs.get(index)).intersects(outerIds))
                 .toArray();

@@ -52,6 +52,16 @@ final class TimeParser {
                                     "The pattern '" + part.group() + "' of to_date or to_timestamp is not supported");
                     });
         }
+        // A number takes all adjacent digits unless another number follows it directly.
+        for (int index = 0; index < regexParts.size(); index++) {
+            if (isNumber(index) && !isNumber(index + 1)) {
+                regexParts.set(index, regexParts.get(index) + "\\d*");
+            }
+        }
+    }
+
+    private boolean isNumber(int index) {
+        return index < regexParts.size() && regexParts.get(index).startsWith("\\d");
     }
 
     static Expression bind(List<Expression> arguments) {
@@ -76,8 +86,11 @@ final class TimeParser {
                 extractField("MI", "00"),
                 toLiteral(":"),
                 extractField("SS", "00"),
-                toLiteral(patterns.contains("YYYY") ? "" : " BC"));
-        Expression matches = test(ScalarFunction.REGEXP_LIKE, text, createRegex(regexParts));
+                choose(
+                        test(ScalarFunction.EQUAL, extractField("YYYY", ""), toLiteral("")),
+                        toLiteral(" BC"),
+                        toLiteral("")));
+        Expression matches = test(ScalarFunction.EQUAL, extractGroup(createRegex(regexParts) + "(.*)"), toLiteral(""));
         Expression error = Scalars.raise(
                 Type.TIMESTAMP, ErrorCode.INVALID_VALUE, "A text does not match the format '" + format + "'");
         return choose(
@@ -91,7 +104,7 @@ final class TimeParser {
         Expression name = call(
                 ScalarFunction.LOWER,
                 Type.VARCHAR,
-                call(ScalarFunction.LEFT, Type.VARCHAR, extractField("MON", ""), toLiteral(3)));
+                call(ScalarFunction.LEFT, Type.VARCHAR, extractField("MON", "jan"), toLiteral(3)));
         Expression position = call(ScalarFunction.POSITION, Type.INTEGER, toLiteral("---|" + MONTH_NAMES), name);
         return cast(Arithmetic.divide(position, toLiteral("jan|".length())), Type.VARCHAR);
     }
@@ -103,10 +116,19 @@ final class TimeParser {
         }
         List<String> parts = new ArrayList<>(regexParts);
         parts.set(index, "(" + parts.get(index) + ")");
-        return call(ScalarFunction.REGEXP_EXTRACT, Type.VARCHAR, text, createRegex(parts));
+        Expression field = Functions.bind("nullif", List.of(extractGroup(createRegex(parts)), toLiteral("")));
+        return Scalars.coalesce(field, toLiteral(defaultText));
     }
 
-    private static Expression createRegex(List<String> parts) {
-        return toLiteral("(?i)^\\s*" + String.join("", parts) + "(?:\\D|$)");
+    private Expression extractGroup(String regex) {
+        return call(ScalarFunction.REGEXP_EXTRACT, Type.VARCHAR, text, toLiteral(regex));
+    }
+
+    /**
+     * Returns an expression that matches as many of {@code parts} as the text has, and any text after the last. It never fails, so
+     * it never backtracks to give the digits of one field to the next.
+     */
+    private static String createRegex(List<String> parts) {
+        return "(?is)^\\s*(?:" + String.join("(?:", parts) + ".*" + ")?".repeat(Math.max(1, parts.size())) + "\\s*";
     }
 }

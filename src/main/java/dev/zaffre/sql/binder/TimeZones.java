@@ -11,15 +11,22 @@ import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.rex.RexNode;
 
 /**
  * Binds AT TIME ZONE. An instant is a TIMESTAMP in UTC, so the direction of the conversion follows from the syntax of the
  * operand rather than from its type.
+ *
+ * @param types those of the bound expressions. A DATE or a string converts to an instant, as in PostgreSQL
  */
-final class TimeZones {
+record TimeZones(Map<RexNode, Type> types) {
     private static final Set<String> INSTANT_FUNCTIONS = Set.of("now", "current_timestamp", "to_timestamp");
+
+    /** PostgreSQL reads these as fixed offsets, and java.time as regions with daylight saving time. */
+    private static final Map<String, String> ZONES_BY_ABBREVIATION =
+            Map.of("WET", "Etc/GMT", "CET", "Etc/GMT-1", "MET", "Etc/GMT-1", "EET", "Etc/GMT-2");
 
     private enum TimeKind {
         INSTANT,
@@ -27,10 +34,8 @@ final class TimeZones {
         UNKNOWN
     }
 
-    private TimeZones() {}
-
     /** {@code values} are the bound {@code operands}: a time and the name of a zone. */
-    static Expression bindConversion(List<RexNode> operands, List<Expression> values) {
+    Expression bindConversion(List<RexNode> operands, List<Expression> values) {
         Functions.requireArgumentCount("at_timezone", values, 2, 2);
         String name = Functions.requireConstantText(values.getLast(), "A time zone");
         String zoneId = ZoneId.getAvailableZoneIds().stream()
@@ -38,7 +43,7 @@ final class TimeZones {
                 .findFirst()
                 .orElseThrow(() -> createInvalidError(
                         "Unknown time zone '" + name + "'; expected a name such as 'UTC' or 'Europe/Paris'"));
-        TimeKind kind = findKind(operands.getFirst());
+        TimeKind kind = findArgumentKind(operands.getFirst());
         ParameterContexts.recordInstant(values.getFirst());
         if (kind == TimeKind.UNKNOWN && !zoneId.equals("UTC")) {
             throw createInvalidError(
@@ -49,7 +54,7 @@ final class TimeZones {
                 kind == TimeKind.INSTANT ? ScalarFunction.TO_LOCAL_TIME : ScalarFunction.FROM_LOCAL_TIME,
                 Type.TIMESTAMP,
                 Coercions.coerce(values.getFirst(), Type.TIMESTAMP),
-                toLiteral(zoneId));
+                toLiteral(ZONES_BY_ABBREVIATION.getOrDefault(zoneId, zoneId)));
     }
 
     /** Records which of {@code values}, the bound {@code operands} of the call {@code name}, stand beside an instant. */
@@ -57,7 +62,7 @@ final class TimeZones {
         // BETWEEN and IN compare only their first operand with the others.
         boolean isPairwise = name.contains("between") || name.matches("(not )?in");
         for (int index = 0; index < operands.size(); index++) {
-            if (findKind(operands.get(index)) == TimeKind.INSTANT) {
+            if (new TimeZones(Map.of()).findKind(operands.get(index)) == TimeKind.INSTANT) {
                 values.subList(0, isPairwise && index > 0 ? (index == 1 ? 1 : 0) : values.size())
                         .forEach(ParameterContexts::recordInstant);
                 return;
@@ -65,7 +70,13 @@ final class TimeZones {
         }
     }
 
-    private static TimeKind findKind(RexNode time) {
+    /** Returns the kind of the argument of a function that takes either. */
+    private TimeKind findArgumentKind(RexNode time) {
+        Type type = types.get(time);
+        return Type.DATE.equals(type) || Type.VARCHAR.equals(type) ? TimeKind.INSTANT : findKind(time);
+    }
+
+    private TimeKind findKind(RexNode time) {
         List<RexNode> operands = ExpressionBinder.getOperands(time);
         return switch (ExpressionBinder.findOperation(time)) {
             case Operation.Cast cast when cast.target().name().equals("timestamptz") -> TimeKind.INSTANT;
@@ -73,8 +84,8 @@ final class TimeZones {
             case Operation.Named named when INSTANT_FUNCTIONS.contains(named.name()) -> TimeKind.INSTANT;
             case Operation.Named named
             when named.name().equals("at_timezone") ->
-                findKind(operands.getFirst()) == TimeKind.INSTANT ? TimeKind.LOCAL : TimeKind.INSTANT;
-            case Operation.Named named when named.name().equals("date_trunc") -> findKind(operands.getLast());
+                findArgumentKind(operands.getFirst()) == TimeKind.INSTANT ? TimeKind.LOCAL : TimeKind.INSTANT;
+            case Operation.Named named when named.name().equals("date_trunc") -> findArgumentKind(operands.getLast());
             case Operation.Named _
             when operands.size() == 2 && ExpressionBinder.isInterval(operands.getLast()) ->
                 findKind(operands.getFirst());

@@ -13,9 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rex.RexNode;
-import org.jspecify.annotations.Nullable;
 
 /** Binds the window functions of one select list, and the conditions of QUALIFY and DISTINCT ON that follow them. */
 final class WindowBinder {
@@ -34,21 +32,12 @@ final class WindowBinder {
 
     /** Returns the binder of the select list, whose input has the windows' results and has passed {@code conditions}. */
     ExpressionBinder bindWindows(List<RexNode> conditions) {
-        List<ColumnReference> repeatedFields = context.isInRepeatedQuery
-                ? RelOptUtil.InputFinder.bits(concatenate(projections, conditions), null).asList().stream()
-                        .map(fields::get)
-                        .toList()
-                : null;
-        addWindows(
-                concatenate(
-                        projections,
-                        conditions.stream()
-                                .limit(1)
-                                .filter(WindowBinder::isQualify)
-                                .toList()),
-                repeatedFields);
+
+        addWindows(concatenate(
+                projections,
+                conditions.stream().limit(1).filter(WindowBinder::isQualify).toList()));
         for (RexNode condition : conditions) {
-            addWindows(List.of(condition), repeatedFields);
+            addWindows(List.of(condition));
             ExpressionBinder binder = createBinder();
             List<Expression> conjuncts = binder.bindConjuncts(ExpressionBinder.splitCondition(condition), condition);
             relation = Relations.filter(binder.getInput(0), conjuncts);
@@ -65,14 +54,14 @@ final class WindowBinder {
     }
 
     /** Evaluates the new window functions of {@code expressions}. */
-    private void addWindows(List<RexNode> expressions, @Nullable List<ColumnReference> repeatedFields) {
+    private void addWindows(List<RexNode> expressions) {
         List<RexNode> calls = new ArrayList<>();
         expressions.forEach(expression -> collectNewWindows(expression, calls));
         if (calls.isEmpty()) {
             return;
         }
         // The keys of DISTINCT ON may be window functions.
-        calls.forEach(call -> addWindows(ExpressionBinder.getOperands(call), repeatedFields));
+        calls.forEach(call -> addWindows(ExpressionBinder.getOperands(call)));
         ExpressionBinder binder = createBinder();
         BitSet inputIds = Relations.findOutputs(relation);
         WindowBuilder windows = new WindowBuilder(context.columns, column -> !inputIds.get(column.index()));
@@ -81,7 +70,7 @@ final class WindowBinder {
             WindowFunctions function = new WindowFunctions(window.definition(), call, binder, windows);
             results.put(call, context.locateErrors(window.lineNumber(), function::bind));
         }
-        relation = windows.build(binder.getInput(0), repeatedFields);
+        relation = windows.build(binder.getInput(0));
     }
 
     private void collectNewWindows(RexNode expression, List<RexNode> calls) {

@@ -1,6 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import static dev.zaffre.sql.logical.Relations.concatenate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.BiMap;
@@ -18,13 +17,11 @@ import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.Direction;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Collects window functions that do not read each other's results, and creates the relations that evaluate them. */
 final class WindowBuilder {
@@ -91,23 +88,19 @@ final class WindowBuilder {
         return addCount(keys, WindowCall.Function.ROW_NUMBER, WindowFrame.PARTITION);
     }
 
-    /** Returns {@code input} with the results. Each evaluation pairs them with the same {@code repeatedFields}, if present. */
-    Relation build(Relation input, @Nullable List<ColumnReference> repeatedFields) {
+    /** Returns {@code input} with the results. */
+    Relation build(Relation input) {
         boolean keepsOrder = results.keySet().stream().allMatch(new Keys(List.of(), List.of())::equals);
         Relation relation = Relations.extend(keepsOrder ? input : Relations.removeOrder(input), arguments);
-        List<ColumnReference> earlierResults = new ArrayList<>();
+
         for (Keys keys : results.keySet().stream().sorted(EVALUATION_ORDER).toList()) {
-            Window window = new Window(
+            relation = new Window(
                     relation,
                     keys.partition,
                     keys.order,
                     List.of(),
                     requireNonNull(results.get(keys)).inverse(),
                     null);
-            relation = repeatedFields == null
-                    ? window
-                    : Relations.breakTies(window, concatenate(repeatedFields, earlierResults), columns);
-            earlierResults.addAll(window.calls().keySet());
         }
         return relation;
     }

@@ -103,7 +103,7 @@ final class WindowFunctions {
         }
         AggregateFunctions.Primitives primitives = (function, value, type) ->
                 addCall(WindowCall.Function.valueOf(function.name()), choose(filter, value), frame, type);
-        return new AggregateFunctions(primitives, false, false).bind(name, arguments);
+        return new AggregateFunctions(primitives, false).bind(name, arguments);
     }
 
     /** A value's dense ranks from both ends add up to the number of distinct values plus 1. */

@@ -8,4 +8,9 @@ import java.util.List;
  *
  * @param isVolatile whether the plan holds the current time or a random seed, so that it is valid for one execution only
  */
-public record LogicalQuery(Relation root, List<ColumnReference> outputs, List<String> names, boolean isVolatile) {}
+public record LogicalQuery(
+        Relation root,
+        List<ColumnReference> outputs,
+        List<String> names,
+        boolean isVolatile,
+        Repeatability repeatability) {}

@@ -72,6 +72,9 @@ public sealed interface Relation {
         }
     }
 
+    /** The {@code columns} of {@code rows}, which are evaluated once however many nodes read this instance. It has no input. */
+    record Snapshot(Relation rows, List<ColumnReference> columns) implements Relation {}
+
     /** Constant rows. */
     record Values(List<ColumnReference> columns, List<List<Literal>> rows) implements Relation {}
 
@@ -81,8 +84,9 @@ public sealed interface Relation {
     /** The columns of {@code input}, and others that are computed from them. */
     record Extend(Relation input, Map<ColumnReference, Expression> assignments) implements Relation {}
 
-    /** The columns of {@code input}, and a random DOUBLE. {@code seed} is for a rewrite that makes it repeatable. */
-    record RandomColumn(Relation input, ColumnReference column, long seed) implements Relation {}
+    /** The columns of {@code input}, and a random DOUBLE. {@link Repeatability} derives it from {@code seed} and {@code fields}. */
+    record RandomColumn(Relation input, ColumnReference column, long seed, List<ColumnReference> fields)
+            implements Relation {}
 
     /** A join; {@code right} is the build or lookup side, and supplies the columns that both sides offer. */
     record Join(
@@ -106,7 +110,11 @@ public sealed interface Relation {
 
     /** One row for each group. The keys keep their ids. */
     record Aggregate(Relation input, List<ColumnReference> keys, Map<ColumnReference, Aggregation> aggregations)
-            implements Relation {}
+            implements Relation {
+        public boolean hasApproximateSum() {
+            return aggregations.values().stream().anyMatch(Aggregation::isApproximateSum);
+        }
+    }
 
     /** Each input row once for each list of projections. */
     record Expand(Relation input, List<ColumnReference> columns, List<List<Expression>> projectionLists)
@@ -160,6 +168,13 @@ public sealed interface Relation {
     /** An aggregate function; {@code argument} is absent for COUNT_ROWS. */
     record Aggregation(
             AggregateCall.Function function, @Nullable ColumnReference argument) {
+        /** Returns whether the rounding of the result depends on the order of the rows. */
+        public boolean isApproximateSum() {
+            return function == AggregateCall.Function.POWER_SUMS
+                    || (function == AggregateCall.Function.SUM
+                            && Types.isApproximate(requireNonNull(argument).type()));
+        }
+
         /** Returns whether the result for no rows is 0 rather than NULL. */
         public boolean startsAtZero() {
             return function.getMergeFunction() == AggregateCall.Function.SUM_OR_ZERO;

@@ -4,7 +4,6 @@ import static dev.zaffre.plan.Expressions.findColumns;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
@@ -18,6 +17,7 @@ import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
@@ -91,7 +91,7 @@ public final class Relations {
 
     public static List<Relation> listInputs(Relation relation) {
         return switch (relation) {
-            case Scan _, Values _ -> List.of();
+            case Scan _, Values _, Snapshot _ -> List.of();
             case Filter filter -> List.of(filter.input());
             case Extend extend -> List.of(extend.input());
             case RandomColumn random -> List.of(random.input());
@@ -107,14 +107,15 @@ public final class Relations {
     /** Returns a copy of {@code relation} whose inputs have passed through {@code mapper}. */
     public static Relation mapInputs(Relation relation, UnaryOperator<Relation> mapper) {
         return switch (relation) {
-            case Scan _, Values _ -> relation;
+            case Scan _, Values _, Snapshot _ -> relation;
             case Filter filter -> new Filter(mapper.apply(filter.input()), filter.conjuncts());
             case Extend extend -> new Extend(mapper.apply(extend.input()), extend.assignments());
             case Aggregate aggregate ->
                 new Aggregate(mapper.apply(aggregate.input()), aggregate.keys(), aggregate.aggregations());
             case Expand expand -> new Expand(mapper.apply(expand.input()), expand.columns(), expand.projectionLists());
             case Sort sort -> new Sort(mapper.apply(sort.input()), sort.order(), sort.offset(), sort.limit());
-            case RandomColumn random -> new RandomColumn(mapper.apply(random.input()), random.column(), random.seed());
+            case RandomColumn random ->
+                new RandomColumn(mapper.apply(random.input()), random.column(), random.seed(), random.fields());
             case Window window -> window.withInput(mapper.apply(window.input()));
             case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
             case Union union ->
@@ -143,42 +144,9 @@ public final class Relations {
             case Sort sort -> sort.dropsRows();
             case Window _, RandomColumn _ -> true;
             case Scan scan -> scan.table().lookupKey() != null;
-            case Aggregate aggregate ->
-                aggregate.aggregations().entrySet().stream()
-                        .anyMatch(entry -> entry.getValue().function() == AggregateCall.Function.SUM
-                                && Types.isApproximate(entry.getKey().type()));
+            case Aggregate aggregate -> aggregate.hasApproximateSum();
             default -> false;
         });
-    }
-
-    /** Returns {@code sort} with an order in which the rows that it keeps have the same {@code fields} in each evaluation. */
-    public static Sort breakTies(Sort sort, List<ColumnReference> fields, ColumnRegistry columns) {
-        if (!sort.dropsRows()) {
-            return sort;
-        }
-        List<OrderKey> tieBreakers = listTieBreakers(sort.order(), fields, columns);
-        return new Sort(sort.input(), concatenate(sort.order(), tieBreakers), sort.offset(), sort.limit());
-    }
-
-    /** Returns {@code window} with an order that pairs the same results with the same {@code fields} in each evaluation. */
-    public static Window breakTies(Window window, List<ColumnReference> fields, ColumnRegistry columns) {
-        List<OrderKey> added =
-                listTieBreakers(window.listSortKeys(), concatenate(fields, listExpressions(window)), columns);
-        return new Window(
-                window.input(),
-                window.partitionKeys(),
-                window.order(),
-                concatenate(window.tieBreakers(), added),
-                window.calls(),
-                window.rankLimit());
-    }
-
-    private static List<OrderKey> listTieBreakers(
-            List<OrderKey> order, List<? extends Expression> fields, ColumnRegistry columns) {
-        BitSet orderedIds = findIds(order.stream().map(OrderKey::column).toList());
-        return OrderKey.listAscending(columns.list(subtract(findIds(fields), orderedIds)).stream()
-                .filter(columns::hasSqlType)
-                .toList());
     }
 
     /** Returns the ids of the columns that {@code relation} offers. */
@@ -186,6 +154,7 @@ public final class Relations {
         return switch (relation) {
             case Scan scan -> findIds(scan.columns().keySet());
             case Values values -> findIds(values.columns());
+            case Snapshot snapshot -> findIds(snapshot.columns());
             case Filter filter -> findOutputs(filter.input());
             case RandomColumn random -> unite(findOutputs(random.input()), findColumns(random.column()));
             case Extend extend ->
@@ -215,7 +184,7 @@ public final class Relations {
     public static List<? extends Expression> listExpressions(Relation relation) {
         return switch (relation) {
             case Scan scan -> scan.filters();
-            case Values _, RandomColumn _ -> List.of();
+            case Values _, RandomColumn _, Snapshot _ -> List.of();
             case Filter filter -> filter.conjuncts();
             case Extend extend -> List.copyOf(extend.assignments().values());
             case Join join -> join.conditions();
@@ -237,6 +206,20 @@ public final class Relations {
         return aggregate.aggregations().values().stream()
                 .flatMap(aggregation -> Stream.ofNullable(aggregation.argument()))
                 .toList();
+    }
+
+    /** Returns the order of the sort from which the rows of {@code relation} come one by one; empty if there is none. */
+    public static List<OrderKey> findOrder(Relation relation) {
+        return switch (relation) {
+            case Sort sort when !sort.order().isEmpty() -> sort.order();
+            case Sort _, Filter _, Extend _, RandomColumn _ ->
+                findOrder(listInputs(relation).getFirst());
+            case Window window
+            when window.partitionKeys().isEmpty() && window.order().isEmpty() ->
+                window.tieBreakers().isEmpty() ? findOrder(window.input()) : window.tieBreakers();
+            case Join join when !join.kind().preservesRight() -> findOrder(join.left());
+            default -> List.of();
+        };
     }
 
     /** Returns {@code relation} without the ORDER BY at its top, for a consumer that ignores the order of rows. */

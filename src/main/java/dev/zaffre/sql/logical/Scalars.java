@@ -35,6 +35,7 @@ public final class Scalars {
                     ScalarFunction.LOWER,
                     ScalarFunction.STARTS_WITH,
                     ScalarFunction.ENDS_WITH,
+                    ScalarFunction.UNIFORM_HASH,
                     ScalarFunction.EXTRACT)));
 
     private Scalars() {}

@@ -11,6 +11,7 @@ import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
@@ -51,7 +52,7 @@ public record UniqueKeys(Catalog catalog) {
             case Aggregate aggregate -> columns.containsAll(aggregate.keys());
             case Sort sort -> sort.limit() <= 1 || isUnique(sort.input(), columns);
             case Join join -> !join.kind().emitsRightColumns() && isUnique(join.left(), columns);
-            case Expand _, Union _ -> false;
+            case Expand _, Union _, Snapshot _ -> false;
         };
     }
 }

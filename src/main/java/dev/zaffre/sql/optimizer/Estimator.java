@@ -26,6 +26,7 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.RankLimit;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
@@ -136,6 +137,7 @@ public final class Estimator {
         return switch (relation) {
             case Scan scan -> estimateScan(scan);
             case Values values -> values.rows().size();
+            case Snapshot snapshot -> estimateRowCount(snapshot.rows());
             case Filter filter -> estimateRowCount(filter.input()) * estimateSelectivity(filter.conjuncts());
             case Extend extend -> estimateRowCount(extend.input());
             case RandomColumn random -> estimateRowCount(random.input());

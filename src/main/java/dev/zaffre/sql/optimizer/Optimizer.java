@@ -1,6 +1,7 @@
 package dev.zaffre.sql.optimizer;
 
 import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.List;
@@ -9,8 +10,9 @@ import java.util.List;
 public final class Optimizer {
     private Optimizer() {}
 
-    public static Relation optimize(Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        Relation filtered = new PredicatePushdown(columns, estimator).push(root, List.of());
+    public static Relation optimize(
+            LogicalQuery query, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+        Relation filtered = new PredicatePushdown(columns, estimator).push(query.root(), List.of());
         Relation ordered = new JoinOrderer(columns, estimator, uniqueKeys).order(filtered);
         Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
         Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
@@ -21,6 +23,6 @@ public final class Optimizer {
         Relation bounded = new ClusteredScans(columns, estimator).rewrite(separated);
         Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
         Relation reversed = new ReversedExistenceJoins(estimator).rewrite(grouped);
-        return new PartitionTotals(columns, estimator).rewrite(reversed);
+        return LookupSnapshots.rewrite(new PartitionTotals(columns, estimator).rewrite(reversed), query, columns);
     }
 }

@@ -86,6 +86,19 @@ final class Desugarer {
             replace(index, 1, token.is("isnull") ? "is null" : "is not null");
         } else if (token.is("join") && !isName(index)) {
             rewriteAliasedJoin(index);
+        } else if (token.isAnyOf("order", "limit", "offset", "fetch") && !isName(index)) {
+            rewriteOrderedQuery(index);
+        }
+    }
+
+    /** Calcite accepts the clause at {@code clauseIndex} in parentheses only if their query does not start with another pair. */
+    private void rewriteOrderedQuery(int clauseIndex) {
+        int start = findPrevious(clauseIndex - 1, "(");
+        if (start >= 0
+                && get(start + 1).is("(")
+                && get(findPartner(start + 1, 1) + 1)
+                        .isAnyOf("union", "intersect", "except", "order", "limit", "offset", "fetch")) {
+            replace(start + 1, 0, "select * from");
         }
     }
 
@@ -93,8 +106,10 @@ final class Desugarer {
     private void rewriteArrayComparison(int index, String replacement) {
         int bracketIndex = findPartner(index + 2, 1) - 1;
         if (get(bracketIndex).is("]")) {
+            // IN would take a sole scalar subquery for the list itself.
+            boolean isParenthesized = get(index + 5).is("(") && findPartner(index + 5, 1) == bracketIndex - 1;
             replace(bracketIndex, 1, "");
-            replace(index, 5, replacement);
+            replace(index, 5, isParenthesized ? replacement + "coalesce" : replacement);
         }
     }
 

@@ -103,7 +103,10 @@ final class DialectRewriter {
     /** Calcite must see the value of a number that may be an ordinal or a row count, or that is negated. */
     private void rewriteNumber(Token number) {
         Token previous = peek(-2);
-        if (!previous.isAnyOf("-", "limit", "offset") && (isOperator(previous) || isOperator(peek(0)))) {
+        // Calcite would take a number that ends with its point for an integer.
+        boolean isWholeDecimal = number.text().endsWith(".") && !previous.isAnyOf("limit", "offset");
+        if (isWholeDecimal
+                || (!previous.isAnyOf("-", "limit", "offset") && (isOperator(previous) || isOperator(peek(0))))) {
             emitPlaceholder(number);
         } else {
             emit(number.text(), number);
@@ -221,7 +224,13 @@ final class DialectRewriter {
             case "cast as", "try_cast as" -> {
                 emit(")", word);
                 TypeName target = readTypeName();
-                emitCast(new TypeName(target.name(), target.parameters(), group.functionName.equals("try_cast")), word);
+                emitCast(
+                        new TypeName(
+                                target.name(),
+                                target.parameters(),
+                                group.functionName.equals("try_cast"),
+                                target.intervalField()),
+                        word);
                 if (!peek(0).is(")")) {
                     throw peek(0).createSyntaxError();
                 }
@@ -264,19 +273,21 @@ final class DialectRewriter {
         if (value.kind() != Token.Kind.STRING && !(value.kind() == Token.Kind.NUMBER && hasUnit)) {
             return false;
         }
-        // As in PostgreSQL, one of these units after the literal drops the fraction.
-        String count = hasUnit && peek(1).isAnyOf("year", "month", "day", "hour", "minute")
-                ? value.text().replaceFirst("\\.\\d*$", "")
-                : value.text();
-        String text = hasUnit ? count + " " + peek(1).text() : count;
+        boolean hasField = isIntervalField(peek(1));
+        String text = hasUnit && !hasField ? value.text() + " " + peek(1).text() : value.text();
+        TypeName type = TypeName.createInterval(hasField ? peek(1).text() : "second");
         index += hasUnit ? 2 : 1;
         if (hasUnit && peek(0).is("(") && peek(2).is(")")) {
             // The precision of the leading field, as in INTERVAL '90' DAY (3), has no effect.
             index += 3;
         }
         emitPlaceholder(new Token(Token.Kind.STRING, text, value.position()));
-        emitCast(new TypeName("interval", List.of()), word);
+        emitCast(type, word);
         return true;
+    }
+
+    private static boolean isIntervalField(Token token) {
+        return token.isAnyOf("year", "month", "day", "hour", "minute", "second");
     }
 
     private boolean rewriteFunction(Token word) {
@@ -306,7 +317,7 @@ final class DialectRewriter {
             return name;
         }
         for (int distance = 0, depth = 0; depth >= 0 && peek(distance).kind() != Token.Kind.END; distance++) {
-            if (depth == 0 && peek(distance).is("from")) {
+            if (depth == 0 && peek(distance).is("from") && !peek(distance - 1).is("distinct")) {
                 return name + " from";
             }
             depth += peek(distance).is("(") ? 1 : peek(distance).is(")") ? -1 : 0;
@@ -318,6 +329,10 @@ final class DialectRewriter {
         Token name = peek(0);
         if (!name.isName()) {
             throw name.createSyntaxError();
+        }
+        if (name.is("interval") && isIntervalField(peek(1))) {
+            index += 2;
+            return TypeName.createInterval(peek(-1).text());
         }
         index += peek(1).isAnyOf("precision", "varying") ? 2 : 1;
         List<Integer> parameters = new ArrayList<>();

@@ -32,6 +32,17 @@ import org.apache.calcite.sql.fun.SqlCase;
 final class ExpressionNormalizer {
     private static final int MAX_DEPTH = 256;
     private static final int MAX_NODE_COUNT = 500_000;
+    private static final Set<SqlKind> DISTINCTNESS_KINDS =
+            Set.of(SqlKind.IS_DISTINCT_FROM, SqlKind.IS_NOT_DISTINCT_FROM);
+    private static final Set<SqlKind> COMPARISON_KINDS = Set.of(
+            SqlKind.EQUALS,
+            SqlKind.NOT_EQUALS,
+            SqlKind.LESS_THAN,
+            SqlKind.LESS_THAN_OR_EQUAL,
+            SqlKind.GREATER_THAN,
+            SqlKind.GREATER_THAN_OR_EQUAL,
+            SqlKind.SOME,
+            SqlKind.ALL);
 
     private final RewrittenSql source;
     private final ColumnNames columnNames;
@@ -118,14 +129,21 @@ final class ExpressionNormalizer {
     }
 
     private SqlNode normalizeCall(SqlCall call) {
+        if (call.isA(COMPARISON_KINDS)
+                && call.operand(0) instanceof SqlCall left
+                && left.isA(DISTINCTNESS_KINDS)
+                && !isParenthesized(left)) {
+            // Calcite gives IS DISTINCT FROM the precedence of =, and PostgreSQL a lower one.
+            SqlNode comparison = call.getOperator()
+                    .createCall(call.getParserPosition(), left.<SqlNode>operand(1), call.<SqlNode>operand(1));
+            return createCall(getName(left), call, normalizeAll(List.of(left.operand(0), comparison)));
+        }
         String name = getName(call);
         return switch (call.getKind()) {
             case AND, OR -> createCall(name, call, normalizeAll(flattenChain(call)));
             case ITEM -> {
                 TypeName target = source.getCastTarget(call.operand(1));
-                yield new OpaqueFunction(
-                                "cast " + target,
-                                new Operation.Cast(target, RewrittenSql.getLineNumber(call.operand(1))))
+                yield OpaqueFunction.createCast(target, RewrittenSql.getLineNumber(call.operand(1)))
                         .createCall(call.getParserPosition(), normalize(call.operand(0)));
             }
             case FILTER -> {
@@ -154,10 +172,12 @@ final class ExpressionNormalizer {
     }
 
     /** Parentheses leave no node, but they extend the position of a call. */
+    private static boolean isParenthesized(SqlCall call) {
+        return !call.getParserPosition().startsAt(call.operand(0).getParserPosition());
+    }
+
     private SqlNode normalizeArithmeticOperand(SqlNode operand) {
-        if (operand instanceof SqlCall call
-                && call.getOperator().getName().equals("||")
-                && !call.getParserPosition().startsAt(call.operand(0).getParserPosition())) {
+        if (operand instanceof SqlCall call && call.getOperator().getName().equals("||") && isParenthesized(call)) {
             throw source.getPosition(call)
                     .createError(ErrorCode.INVALID_SQL, "The result of || needs a cast for arithmetic");
         }

@@ -34,7 +34,7 @@ final class Literals {
             return Literal.of(Type.DOUBLE, value.doubleValue());
         }
         int bitCount = value.unscaledValue().bitLength();
-        if (value.scale() == 0 && bitCount < Long.SIZE) {
+        if (value.scale() == 0 && !token.text().endsWith(".") && bitCount < Long.SIZE) {
             return Literal.of(bitCount < Integer.SIZE ? Type.INTEGER : Type.BIGINT, value.longValueExact());
         }
         return Literal.of(Type.decimal(precision, value.scale()), value);

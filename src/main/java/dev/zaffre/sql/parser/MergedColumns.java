@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.common.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlLiteral;
@@ -28,20 +30,32 @@ final class MergedColumns {
     private final SqlValidator validator;
     private final RewrittenSql source;
     private final ColumnNames columnNames;
+    private final Map<Operation.MergedColumn, TypeName> mergedColumnTypes;
     private final List<FromColumn> columns;
 
-    private MergedColumns(SqlValidator validator, RewrittenSql source, ColumnNames columnNames, SqlNode from) {
+    private MergedColumns(
+            SqlValidator validator,
+            RewrittenSql source,
+            ColumnNames columnNames,
+            Map<Operation.MergedColumn, TypeName> mergedColumnTypes,
+            SqlNode from) {
         this.validator = validator;
         this.source = source;
         this.columnNames = columnNames;
+        this.mergedColumnTypes = mergedColumnTypes;
         this.columns = rewriteFrom(from);
     }
 
     /** Rewrites {@code select} in place. */
-    static void rewrite(SqlSelect select, SqlValidator validator, RewrittenSql source, ColumnNames columnNames) {
+    static void rewrite(
+            SqlSelect select,
+            SqlValidator validator,
+            RewrittenSql source,
+            ColumnNames columnNames,
+            Map<Operation.MergedColumn, TypeName> mergedColumnTypes) {
         SqlNode from = select.getFrom();
         if (from != null && mergesColumns(from)) {
-            new MergedColumns(validator, source, columnNames, from).rewriteClauses(select);
+            new MergedColumns(validator, source, columnNames, mergedColumnTypes, from).rewriteClauses(select);
         }
     }
 
@@ -124,12 +138,18 @@ final class MergedColumns {
         List<SqlNode> equalities = new ArrayList<>();
         for (String name : names) {
             List<SqlNode> pair = List.of(take(name, left, join), take(name, right, join));
-            equalities.add(OpaqueFunction.createCall("=", join, pair));
-            SqlNode value = switch (join.getJoinType()) {
-                case FULL -> OpaqueFunction.createCall("coalesce", join, pair);
-                case RIGHT -> pair.getLast();
-                default -> pair.getFirst();
-            };
+            List<SqlNode> sides = join.getJoinType() == JoinType.RIGHT ? pair.reversed() : pair;
+            Operation.MergedColumn column =
+                    new Operation.MergedColumn(name, RewrittenSql.getLineNumber(join.getJoinTypeNode()));
+            equalities.add(new OpaqueFunction("=", column).createCall(join.getParserPosition(), sides));
+            SqlNode value = join.getJoinType() == JoinType.FULL
+                    ? OpaqueFunction.createCall("coalesce", join, pair)
+                    : sides.getFirst();
+            TypeName type = mergedColumnTypes.get(column);
+            if (type != null) {
+                value = OpaqueFunction.createCast(type, column.lineNumber())
+                        .createCall(join.getParserPosition(), value);
+            }
             merged.add(new FromColumn(name, value, true));
         }
         SqlNode condition = OpaqueFunction.createCall("and", join, equalities);

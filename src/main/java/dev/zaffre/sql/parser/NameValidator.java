@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -69,16 +70,22 @@ final class NameValidator extends SqlValidatorImpl {
 
     private final RewrittenSql source;
     private final ColumnNames columnNames;
+    private final Map<Operation.MergedColumn, TypeName> mergedColumnTypes;
 
-    NameValidator(CalciteCatalogReader catalogReader, RewrittenSql source, ColumnNames columnNames) {
+    NameValidator(
+            CalciteCatalogReader catalogReader,
+            RewrittenSql source,
+            ColumnNames columnNames,
+            Map<Operation.MergedColumn, TypeName> mergedColumnTypes) {
         super(SqlStdOperatorTable.instance(), catalogReader, catalogReader.getTypeFactory(), CONFIG);
         this.source = source;
         this.columnNames = columnNames;
+        this.mergedColumnTypes = mergedColumnTypes;
     }
 
     @Override
     protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
-        MergedColumns.rewrite(select, this, source, columnNames);
+        MergedColumns.rewrite(select, this, source, columnNames, mergedColumnTypes);
         expandStars(select);
         expandGroupByAll(select);
         new WindowFilters(select, this, source).moveIntoCondition();
@@ -157,12 +164,19 @@ final class NameValidator extends SqlValidatorImpl {
         if (keys != null) {
             SelectScope scope = requireNonNull(getRawSelectScope(select));
             GroupingSets.separateEqualItems(select, item -> expand(item, scope), name -> isInputColumn(name, scope));
-            select.setGroupBy(QueryNormalizer.mapList(keys, key -> resolveNames(key, select)));
+            select.setGroupBy(QueryNormalizer.mapList(keys, key -> resolveGroupKey(key, select)));
         }
         super.validateGroupClause(select);
         if (select.getGroup() != null) {
             select.getGroup().forEach(key -> WindowNormalizer.refuseWindows(key, "GROUP BY", source));
         }
+    }
+
+    /** An alias hides the column of an enclosing query only as a whole key. */
+    private SqlNode resolveGroupKey(SqlNode key, SqlSelect select) {
+        return key.isA(Set.of(SqlKind.GROUPING_SETS, SqlKind.ROW))
+                ? QueryNormalizer.mapOperands((SqlCall) key, operand -> resolveGroupKey(operand, select))
+                : resolveNames(key, select, key instanceof SqlIdentifier);
     }
 
     /** Replaces GROUP BY ALL with the ordinals of the select items that read a column, and have no aggregate or window. */
@@ -270,12 +284,17 @@ final class NameValidator extends SqlValidatorImpl {
     }
 
     /** Qualifies the input columns in {@code expression}, and replaces other names with the select items they denote. */
-    SqlNode resolveNames(SqlNode expression, SqlSelect select) {
+    private SqlNode resolveNames(SqlNode expression, SqlSelect select) {
+        return resolveNames(expression, select, false);
+    }
+
+    /** If {@code hidesOuterColumns}, an alias takes precedence over the column of an enclosing query. */
+    SqlNode resolveNames(SqlNode expression, SqlSelect select, boolean hidesOuterColumns) {
         SelectScope scope = requireNonNull(getRawSelectScope(select));
         return mapNames(expression, name -> {
             List<SqlNode> items =
                     !name.isSimple() || isInputColumn(name, scope) ? List.of() : listAliasedItems(name, select);
-            if (items.isEmpty()) {
+            if (items.isEmpty() || (!hidesOuterColumns && isVisibleColumn(name, scope))) {
                 refuseAmbiguousColumn(name, scope);
                 return expand(name, scope);
             }
@@ -364,6 +383,13 @@ final class NameValidator extends SqlValidatorImpl {
         SqlNameMatcher matcher = getCatalogReader().nameMatcher();
         return scope.getChildren().stream()
                 .anyMatch(table -> matcher.field(table.getRowType(), name.getSimple()) != null);
+    }
+
+    /** Returns whether {@code scope} or that of an enclosing query has the column {@code name}. */
+    private boolean isVisibleColumn(SqlIdentifier name, SelectScope scope) {
+        return !scope.findQualifyingTableNames(
+                        name.getSimple(), name, getCatalogReader().nameMatcher())
+                .isEmpty();
     }
 
     private List<SqlNode> listAliasedItems(SqlIdentifier name, SqlSelect select) {

@@ -42,6 +42,10 @@ final class OpaqueFunction extends SqlFunction {
                 .createCall(original.getParserPosition(), operands);
     }
 
+    static OpaqueFunction createCast(TypeName target, int lineNumber) {
+        return new OpaqueFunction("cast " + target, new Operation.Cast(target, lineNumber));
+    }
+
     static boolean hasName(SqlNode node, String name) {
         return node instanceof SqlCall call && call.getOperator().getName().equals(name);
     }

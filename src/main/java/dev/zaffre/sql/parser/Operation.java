@@ -74,8 +74,17 @@ public sealed interface Operation {
     /**
      * A subquery. The operands of its call are the values of the enclosing query that it reads; inside {@code query},
      * they are the dynamic parameters {@code parameterIndexes}.
+     *
+     * @param isRandomForEachRow whether it is correlated and calls {@code random}
      */
-    record Subquery(RelRoot query, List<Integer> parameterIndexes, int lineNumber) implements Operation {}
+    record Subquery(RelRoot query, List<Integer> parameterIndexes, int lineNumber, boolean isRandomForEachRow)
+            implements Operation {}
+
+    /** The condition of a filter that keeps every row, and marks its input as a copy of the WITH query at {@code lineNumber}. */
+    record WithReference(int lineNumber, boolean isDefinedOutsideSubquery) implements Operation {}
+
+    /** The equality of the column {@code name} of USING or NATURAL. The merged column is the first operand. */
+    record MergedColumn(String name, int lineNumber) implements Operation {}
 
     /** Returns the operation of {@code operator}; absent for Calcite's own operators. */
     static @Nullable Operation find(SqlOperator operator) {

@@ -256,7 +256,7 @@ final class QueryNormalizer {
         return count;
     }
 
-    private static SqlNode mapOperands(SqlCall call, UnaryOperator<SqlNode> mapper) {
+    static SqlNode mapOperands(SqlCall call, UnaryOperator<SqlNode> mapper) {
         return call.getOperator()
                 .createCall(
                         call.getParserPosition(),

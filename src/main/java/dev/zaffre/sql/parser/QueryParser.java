@@ -12,12 +12,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
 import org.apache.calcite.jdbc.CalciteSchema;
 import org.apache.calcite.prepare.CalciteCatalogReader;
-import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
@@ -70,10 +70,12 @@ public final class QueryParser {
             String name, List<String> columnNames, @Nullable String failure) {}
 
     /** The result of Calcite, which binders only read. */
-    private record Tree(RelRoot root, Set<RelNode> repeatedNodes, List<String> columnNames) {}
+    private record Tree(RelRoot root, Set<Integer> repeatedLineNumbers, List<String> columnNames) {}
+
+    private record TreeKey(List<RewrittenSql.Line> lines, Map<Operation.MergedColumn, TypeName> mergedColumnTypes) {}
 
     /** Calcite takes most of the planning time, and queries that differ only in literals share its result. */
-    private final Cache<List<RewrittenSql.Line>, Tree> trees;
+    private final Cache<TreeKey, Tree> trees;
 
     private final CalciteSchema rootSchema = CalciteSchema.createRootSchema(false, false);
 
@@ -91,8 +93,7 @@ public final class QueryParser {
                         .build());
     }
 
-    private QueryParser(
-            List<TableSchema> tables, FunctionNames functionNames, Cache<List<RewrittenSql.Line>, Tree> trees) {
+    private QueryParser(List<TableSchema> tables, FunctionNames functionNames, Cache<TreeKey, Tree> trees) {
         this.functionNames = functionNames;
         this.trees = trees;
         tables.forEach(table -> tablesByName.put(table.name(), table));
@@ -118,15 +119,24 @@ public final class QueryParser {
 
     /** Returns the query that {@code tokens} spell, or throws INVALID_SQL or UNSUPPORTED. */
     public ParsedQuery parse(List<Token> tokens, Parameters parameters) {
-        RewrittenSql source = DialectRewriter.rewrite(Desugarer.desugar(tokens), parameters);
-        Tree tree = trees.getIfPresent(source.lines());
+        return parse(DialectRewriter.rewrite(Desugarer.desugar(tokens), parameters), Map.of());
+    }
+
+    private ParsedQuery parse(RewrittenSql source, Map<Operation.MergedColumn, TypeName> mergedColumnTypes) {
+        TreeKey key = new TreeKey(source.lines(), mergedColumnTypes);
+        Tree tree = trees.getIfPresent(key);
         if (tree == null) {
-            tree = convert(source);
+            tree = convert(source, mergedColumnTypes);
             if (source.lines().size() <= MAX_CACHED_LINE_COUNT) {
-                trees.put(source.lines(), tree);
+                trees.put(key, tree);
             }
         }
-        return new ParsedQuery(tree.root(), tree.repeatedNodes(), tree.columnNames(), source, tablesByName);
+        return new ParsedQuery(
+                tree.root(), tree.repeatedLineNumbers(), tree.columnNames(), source, tablesByName, addedTypes -> {
+                    Map<Operation.MergedColumn, TypeName> types = new HashMap<>(mergedColumnTypes);
+                    types.putAll(addedTypes);
+                    return types.equals(mergedColumnTypes) ? Optional.empty() : Optional.of(parse(source, types));
+                });
     }
 
     private static List<TableNames> listNames(List<TableSchema> tables) {
@@ -138,16 +148,16 @@ public final class QueryParser {
                 .toList();
     }
 
-    private Tree convert(RewrittenSql source) {
+    private Tree convert(RewrittenSql source, Map<Operation.MergedColumn, TypeName> mergedColumnTypes) {
         ColumnNames columnNames = new ColumnNames();
         CalciteCatalogReader catalogReader = new CalciteCatalogReader(
                 rootSchema, List.of(SCHEMA_NAME), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
-        SqlValidator validator = new NameValidator(catalogReader, source, columnNames);
+        SqlValidator validator = new NameValidator(catalogReader, source, columnNames, mergedColumnTypes);
         try {
             SqlNode query = validator.validate(
                     new QueryNormalizer(source, columnNames, functionNames).normalize(parseText(source)));
             RelationConverter converter = new RelationConverter(validator, catalogReader);
-            return new Tree(converter.convert(query), converter.getRepeatedNodes(), columnNames.listNames(query));
+            return new Tree(converter.convert(query), converter.getRepeatedLineNumbers(), columnNames.listNames(query));
         } catch (CalciteContextException e) {
             throw toValidationError(e, source.getToken(e.getPosLine()).position());
         }

@@ -2,17 +2,22 @@ package dev.zaffre.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.RelOptPredicateList;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
@@ -21,6 +26,7 @@ import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
@@ -28,6 +34,8 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.validate.ListScope;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
@@ -61,8 +69,14 @@ final class RelationConverter extends SqlToRelConverter {
 
     private final Deque<OuterBlock> outerBlocks = new ArrayDeque<>();
     private final Set<Blackboard> aggregatedBlocks = new HashSet<>();
-    private final IdentityHashMap<SqlNode, RelNode> firstCopies = new IdentityHashMap<>();
-    private final Set<RelNode> repeatedNodes = new HashSet<>();
+
+    /** The line number of each converted copy of a WITH query or subquery. */
+    private final Multiset<Integer> copiedLineNumbers = HashMultiset.create();
+
+    /** The number of subqueries around the definition of each WITH query, by its line number. */
+    private final Map<Integer, Integer> depthsByLineNumber = new HashMap<>();
+
+    private int randomCallCount;
     private int parameterCount;
     private int subqueryCount;
     private int queryBlockCount;
@@ -78,6 +92,13 @@ final class RelationConverter extends SqlToRelConverter {
                         new HepPlanner(HepProgram.builder().build()), new RexBuilder(catalogReader.getTypeFactory())),
                 StandardConvertletTable.INSTANCE,
                 CONFIG);
+        // To infer predicates, Calcite would compile opaque calls.
+        cluster.setMetadataQuerySupplier(() -> new RelMetadataQuery() {
+            @Override
+            public RelOptPredicateList getPulledUpPredicates(RelNode node) {
+                return RelOptPredicateList.EMPTY;
+            }
+        });
     }
 
     RelRoot convert(SqlNode query) {
@@ -90,6 +111,7 @@ final class RelationConverter extends SqlToRelConverter {
             throw new ZaffreException(
                     ErrorCode.INVALID_SQL, "The query expands to more than " + MAX_QUERY_BLOCK_COUNT + " query blocks");
         }
+        recordWithQueries(query);
         RelRoot root = super.convertQueryRecursive(query, top, targetRowType);
         if (root.rel instanceof LogicalFilter filter) {
             // The binder takes the projection above a QUALIFY for its select list, which Calcite omits if it changes
@@ -101,22 +123,33 @@ final class RelationConverter extends SqlToRelConverter {
                     filter.getRowType(),
                     Set.of()));
         }
-        RelNode firstCopy = firstCopies.putIfAbsent(query, root.rel);
-        if (firstCopy != null) {
-            markRepeated(firstCopy);
-            markRepeated(root.rel);
-        }
         return root;
     }
 
-    /** Returns the nodes of the WITH queries that have several references. */
-    Set<RelNode> getRepeatedNodes() {
-        return repeatedNodes;
+    /** Returns the line numbers of the WITH queries and subqueries that have several copies. */
+    Set<Integer> getRepeatedLineNumbers() {
+        return Set.copyOf(
+                Sets.filter(copiedLineNumbers.elementSet(), lineNumber -> copiedLineNumbers.count(lineNumber) > 1));
     }
 
-    private void markRepeated(RelNode node) {
-        if (repeatedNodes.add(node)) {
-            node.getInputs().forEach(this::markRepeated);
+    private void recordWithQueries(@Nullable SqlNode query) {
+        if (query instanceof SqlWith with) {
+            with.withList.forEach(item ->
+                    depthsByLineNumber.put(RewrittenSql.getLineNumber(((SqlWithItem) item).name), outerBlocks.size()));
+        }
+    }
+
+    @Override
+    protected void convertFrom(Blackboard block, @Nullable SqlNode from, @Nullable List<String> fieldNames) {
+        recordWithQueries(from);
+        super.convertFrom(block, from, fieldNames);
+        if (from instanceof SqlWithItem item) {
+            int lineNumber = RewrittenSql.getLineNumber(item.name);
+            copiedLineNumbers.add(lineNumber);
+            Operation reference = new Operation.WithReference(
+                    lineNumber, depthsByLineNumber.getOrDefault(lineNumber, 0) < outerBlocks.size());
+            RexNode marker = rexBuilder.makeCall(new OpaqueFunction(Operation.CONDITION, reference));
+            block.setRoot(LogicalFilter.create(requireNonNull(block.root), marker), true);
         }
     }
 
@@ -141,6 +174,10 @@ final class RelationConverter extends SqlToRelConverter {
         if (call.getKind() == SqlKind.EXISTS && Operation.find(call.getOperator()) instanceof Operation.Named named) {
             return convertSubquery(call.operand(0), named.lineNumber(), block);
         }
+        if (Operation.find(call.getOperator()) instanceof Operation.Named named
+                && named.name().equals("random")) {
+            randomCallCount++;
+        }
         return rexBuilder.makeCall(
                 call.getOperator(),
                 call.getOperandList().stream().map(block::convertExpression).toList());
@@ -149,9 +186,18 @@ final class RelationConverter extends SqlToRelConverter {
     private RexNode convertSubquery(SqlNode query, int lineNumber, Blackboard block) {
         OuterBlock outer = new OuterBlock(block, new ArrayList<>(), new ArrayList<>());
         outerBlocks.push(outer);
-        Operation subquery = new Operation.Subquery(convert(query), outer.parameterIndexes(), lineNumber);
+        copiedLineNumbers.add(lineNumber);
+        int earlierRandomCount = randomCallCount;
+        int earlierArgumentCount = countArguments();
+        RelRoot root = convert(query);
+        boolean isRandomForEachRow = randomCallCount > earlierRandomCount && countArguments() > earlierArgumentCount;
+        Operation subquery = new Operation.Subquery(root, outer.parameterIndexes(), lineNumber, isRandomForEachRow);
         outerBlocks.pop();
         return rexBuilder.makeCall(new OpaqueFunction("query " + subqueryCount++, subquery), outer.arguments());
+    }
+
+    private int countArguments() {
+        return outerBlocks.stream().mapToInt(outer -> outer.arguments().size()).sum();
     }
 
     /** Returns the parameter for {@code column}; absent if the column belongs to the current subquery. */

@@ -27,7 +27,7 @@ record WindowFilters(SqlSelect select, NameValidator validator, RewrittenSql sou
             operands.add(
                     OpaqueFunction.hasName(filter, Operation.DISTINCT_ON)
                             ? selectFirstRows((SqlCall) filter)
-                            : validator.resolveNames(filter, select));
+                            : validator.resolveNames(filter, select, true));
         }
         SqlNode combined = OpaqueFunction.createCall(Operation.WINDOW_FILTERS, filters, operands);
         select.setQualify(null);

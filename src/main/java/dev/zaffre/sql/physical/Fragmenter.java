@@ -22,6 +22,7 @@ import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
@@ -120,6 +121,7 @@ public final class Fragmenter {
         return switch (relation) {
             case Scan scan -> planScan(scan, required);
             case Values values -> planValues(values, required);
+            case Snapshot snapshot -> planSnapshot(snapshot, required);
             case Filter filter ->
                 plan(filter.input(), listColumns(concatenate(required, filter.conjuncts())))
                         .project(filter.conjuncts(), required, Map.of());
@@ -165,6 +167,11 @@ public final class Fragmenter {
                 .toList();
         return RowStream.start(
                 new PlanNode.Values(RowStream.listTypes(required), rows), Placement.ROOT, rows.size(), required);
+    }
+
+    private RowStream planSnapshot(Snapshot snapshot, List<ColumnReference> required) {
+        int imageId = builder.addSnapshot(snapshot, () -> createNestedPlan(snapshot.rows(), snapshot.columns()));
+        return RowStream.readImage(imageId, snapshot.columns(), estimator.estimateRowCount(snapshot), required);
     }
 
     private RowStream planExtend(Extend extend, List<ColumnReference> required) {

@@ -8,6 +8,7 @@ import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.optimizer.Estimator;
 import java.util.List;
@@ -104,6 +105,7 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
 
     private boolean mayHaveManyRows(Relation node) {
         return node instanceof Join
+                || node instanceof Snapshot
                 || (node instanceof Scan scan && scan.table().rowCount() > Fragmenter.MAX_ROOT_ROW_COUNT);
     }
 }

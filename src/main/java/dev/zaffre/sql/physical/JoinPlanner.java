@@ -6,14 +6,15 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,7 +66,7 @@ final class JoinPlanner {
         BitSet buildIds =
                 Relations.intersect(Relations.findIds(concatenate(rightOutputs, join.conditions())), rightIds);
         if (new JoinDistribution(fragmenter, join, fragmenter.columns.list(buildIds)).shouldPartition()) {
-            return planPartitioned(new JoinPartitioner(fragmenter, join), type);
+            return planPartitionedInOrder(type);
         }
         BuildSide build = BuildSide.create(fragmenter, join, rightOutputs);
         if (type == JoinType.MATCHED_ROWS) {
@@ -77,7 +78,20 @@ final class JoinPlanner {
         return probe(columns -> fragmenter.plan(join.left(), columns), type, build, leftOutputs, rightOutputs);
     }
 
-    private RowStream planPartitioned(JoinPartitioner partitioner, JoinType type) {
+    /** Other joins keep the order of their left side, on which a join after a top-N relies, so this one sorts again. */
+    private RowStream planPartitionedInOrder(JoinType type) {
+        List<OrderKey> order = Relations.findOrder(join);
+        if (order.isEmpty()) {
+            return planPartitioned(type);
+        }
+        return new SortPlanner(
+                        fragmenter, fragmenter.options.sortStrategy(), new Sort(join, order, 0, Relation.UNLIMITED))
+                .plan(
+                        concatenate(leftOutputs, listAddedColumns(type, rightOutputs)),
+                        columns -> new JoinPlanner(fragmenter, join, columns).planPartitioned(type));
+    }
+
+    private RowStream planPartitioned(JoinType type) {
         BuildSide build = BuildSide.createPartitioned(fragmenter, join, rightOutputs);
         Probe probe = prepareProbe(
                 columns -> fragmenter.plan(join.left(), columns), build.probeKeys(), build.residual(), leftOutputs);
@@ -91,11 +105,12 @@ final class JoinPlanner {
                                 .toList()));
         Probe keysFirst =
                 new Probe(rows, IntStream.range(0, keys.size()).boxed().toList());
-        return partitioner.planJoin(
-                rows,
-                build,
-                node -> createJoinStep(node, keysFirst, type, build, leftOutputs, rightOutputs),
-                concatenate(leftOutputs, listAddedColumns(type, rightOutputs)));
+        return new JoinPartitioner(fragmenter, join)
+                .planJoin(
+                        rows,
+                        build,
+                        node -> createJoinStep(node, keysFirst, type, build, leftOutputs, rightOutputs),
+                        concatenate(leftOutputs, listAddedColumns(type, rightOutputs)));
     }
 
     private RowStream planLookup(Scan table, JoinKey key) {
@@ -140,18 +155,15 @@ final class JoinPlanner {
         return readImageRows(gathered, build, rightOutputs);
     }
 
-    /** Evaluates the left side once, into an image, and returns a source of its rows: those that no bitmap has. */
+    /** Evaluates the left side once, into an image, and returns a source of its rows. */
     private Function<List<ColumnReference>, RowStream> materializeLeft() {
         Relation left = join.left();
         BuildSide stored = BuildSide.create(
                 fragmenter,
                 new Join(JoinKind.INNER, left, left, List.of()),
                 fragmenter.listColumns(concatenate(leftOutputs, join.conditions())));
-        PlanNode noBitmaps = new PlanNode.Values(List.of(Type.BIGINT, Type.BIGINT), List.of());
-        return columns -> readImageRows(
-                RowStream.start(noBitmaps, Placement.SINGLE, fragmenter.estimator.estimateRowCount(left), List.of()),
-                stored,
-                columns);
+        return columns -> RowStream.readImage(
+                stored.imageId(), stored.layout(), fragmenter.estimator.estimateRowCount(left), columns);
     }
 
     private RowStream readImageRows(RowStream bitmaps, BuildSide build, List<ColumnReference> outputs) {

@@ -10,9 +10,12 @@ import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.logical.Relation.Snapshot;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,28 +28,46 @@ final class PlanBuilder {
     /** Shared with nested plans. */
     private final PartCounts counts;
 
+    /** The builder of the query's own plan, which holds the images of the snapshots. */
+    private final PlanBuilder outermost;
+
+    private final IdentityHashMap<Snapshot, Integer> imageIdsBySnapshot = new IdentityHashMap<>();
+
     private static final class PartCounts {
         int imageCount;
         int fragmentCount;
     }
 
     PlanBuilder() {
-        this(new PartCounts());
+        counts = new PartCounts();
+        outermost = this;
     }
 
-    private PlanBuilder(PartCounts counts) {
-        this.counts = counts;
+    private PlanBuilder(PlanBuilder outermost) {
+        counts = outermost.counts;
+        this.outermost = outermost;
     }
 
     /** Returns a builder for the plan of a query image. */
     PlanBuilder createNested() {
-        return new PlanBuilder(counts);
+        return new PlanBuilder(outermost);
     }
 
     /** Adds the image that {@code factory} creates for a new id, and returns that id. */
     int addImage(IntFunction<ImageSpec> factory) {
         images.add(factory.apply(counts.imageCount++));
         return images.getLast().id();
+    }
+
+    /** Returns the id of the image of {@code snapshot}, which it adds with the plan of {@code planRows} on the first call. */
+    int addSnapshot(Snapshot snapshot, Supplier<QueryPlan> planRows) {
+        Integer imageId = outermost.imageIdsBySnapshot.get(snapshot);
+        if (imageId == null) {
+            QueryPlan plan = planRows.get();
+            imageId = outermost.addImage(id -> new ImageSpec.QueryImage(id, plan, List.of(), true));
+            outermost.imageIdsBySnapshot.put(snapshot, imageId);
+        }
+        return imageId;
     }
 
     /** Ends the fragments of {@code input} with {@code output}, and starts the fragment that reads them. */

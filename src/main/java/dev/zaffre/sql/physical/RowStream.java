@@ -41,6 +41,15 @@ record RowStream(
         return new RowStream(List.of(new Chain(source, placement, rowCount)), layout, List.of(), List.of(), false);
     }
 
+    /** Returns {@code outputs} of all rows of an image: those that no bitmap has. */
+    static RowStream readImage(
+            int imageId, List<ColumnReference> imageLayout, double rowCount, List<ColumnReference> outputs) {
+        PlanNode noBitmaps = new PlanNode.Values(List.of(Type.BIGINT, Type.BIGINT), List.of());
+        PlanNode rows = new PlanNode.ImageRows(
+                noBitmaps, false, imageId, listTypes(imageLayout), null, findPositions(outputs, imageLayout));
+        return start(rows, Placement.SINGLE, rowCount, outputs);
+    }
+
     /** Returns the UNION ALL of {@code streams}, which have the column types of {@code layout}. */
     static RowStream unite(List<RowStream> streams, List<ColumnReference> layout) {
         return new RowStream(

@@ -11,6 +11,7 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Sort;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Distributes one ORDER BY, LIMIT and OFFSET. */
@@ -20,13 +21,18 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
     private static final double MAX_TRUSTED_INPUT_ROW_COUNT = 1_000_000;
 
     RowStream plan(List<ColumnReference> required) {
+        return plan(required, columns -> fragmenter.plan(sort.input(), columns));
+    }
+
+    /** {@code planInput} returns the rows of the sort's input with the given columns. */
+    RowStream plan(List<ColumnReference> required, Function<List<ColumnReference>, RowStream> planInput) {
         List<ColumnReference> extraKeys = sort.order().stream()
                 .map(OrderKey::column)
                 .distinct()
                 .filter(key -> !required.contains(key))
                 .toList();
         List<ColumnReference> layout = concatenate(required, extraKeys);
-        RowStream input = fragmenter.plan(sort.input(), layout).select(layout);
+        RowStream input = planInput.apply(layout).select(layout);
         double rowCount = Math.min(fragmenter.estimator.estimateRowCount(sort.input()), (double) sort.getEnd());
         if (sort.order().isEmpty()) {
             return applyLimit(input.hasOneTask() ? input : gatherLimited(input, rowCount));

@@ -170,16 +170,24 @@ final class WordReaders {
             }
             case TIMESTAMP_MILLIS -> {
                 for (int index = 0; index < count; index++) {
-                    words[index] = Math.multiplyExact(values[index], 1_000);
+                    words[index] = isInfiniteTimestamp(values[index])
+                            ? values[index]
+                            : Math.multiplyExact(values[index], 1_000);
                 }
             }
             case TIMESTAMP_NANOS -> {
                 for (int index = 0; index < count; index++) {
-                    words[index] = Math.floorDiv(values[index], 1_000);
+                    words[index] =
+                            isInfiniteTimestamp(values[index]) ? values[index] : Math.floorDiv(values[index], 1_000);
                 }
             }
             default -> {}
         }
+    }
+
+    /** DuckDB writes infinity as the largest value in every unit, and -infinity as its negation. */
+    private static boolean isInfiniteTimestamp(long value) {
+        return Math.abs(value) == Long.MAX_VALUE;
     }
 
     private void convertByteArrays(BinaryBuffer values, long[] words, int count) {

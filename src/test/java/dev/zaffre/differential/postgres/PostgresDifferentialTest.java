@@ -77,6 +77,11 @@ class PostgresDifferentialTest {
             server.executeSql("CREATE TABLE " + table.getKey() + " AS " + table.getValue());
             DuckDb.writeParquet(dataDirectory.resolve(table.getKey()).resolve("0.parquet"), table.getValue());
         }
+        String periods =
+                "SELECT t::%s AS nanoseconds, t::%s AS milliseconds FROM (VALUES ('-infinity'), ('2026-01-01'), ('infinity')) v(t)";
+        server.executeSql("CREATE TABLE periods AS " + periods.formatted("timestamp", "timestamp"));
+        DuckDb.writeParquet(
+                dataDirectory.resolve("periods/0.parquet"), periods.formatted("timestamp_ns", "timestamp_ms"));
         cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
         client = cluster.createClient();
     }

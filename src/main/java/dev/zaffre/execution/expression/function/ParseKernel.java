@@ -24,7 +24,8 @@ final class ParseKernel implements Kernel {
     private static final Pattern NUMBER =
             Pattern.compile("[+-]?(\\d{1,1000}(\\.\\d{0,1000})?|\\.\\d{1,1000})([eE][+-]?\\d{1,4})?");
     private static final Pattern DATE_TIME = Pattern.compile(
-            "(?<year>\\d{4,7})[-/]?(?<month>(?<=[-/])\\d|\\d\\d)[-/]?(?<day>(?<=[-/])\\d|\\d\\d)"
+            "(?<year>\\d{4,7})((?<separator>[-/]?)(?<month>(?<=[-/])\\d|\\d\\d)\\k<separator>(?<day>(?<=[-/])\\d|\\d\\d)"
+                    + "|[-/](?<dayOfYear>\\d{3}))"
                     + "((T| +)(?<hour>\\d\\d?):(?<minute>\\d\\d?)(:(?<second>\\d\\d?)(?<fraction>\\.\\d{0,30})?)?"
                     + " *(Z|UTC|GMT|(?<offsetSign>[+-])(?<offsetHour>\\d\\d?)"
                     + "(:?(?<offsetMinute>[0-5]\\d)(:(?<offsetSecond>[0-5]\\d))?)?)?)?(?<era> +BC)?",
@@ -121,11 +122,11 @@ final class ParseKernel implements Kernel {
     /** An offset converts a timestamp to UTC. A date stays as it is written. */
     private long parseDateTime(Matcher fields) {
         int year = getField(fields, "year");
-        long epochDay = LocalDate.of(
-                        fields.group("era") == null ? year : 1 - year,
-                        getField(fields, "month"),
-                        getField(fields, "day"))
-                .toEpochDay();
+        int isoYear = fields.group("era") == null ? year : 1 - year;
+        LocalDate date = fields.group("dayOfYear") == null
+                ? LocalDate.of(isoYear, getField(fields, "month"), getField(fields, "day"))
+                : LocalDate.ofYearDay(isoYear, getField(fields, "dayOfYear"));
+        long epochDay = date.toEpochDay();
         int minute = getField(fields, "minute");
         double fraction = Double.parseDouble("0" + Objects.requireNonNullElse(fields.group("fraction"), ""));
         long secondMicros = getField(fields, "second") * Calendar.MICROS_PER_SECOND

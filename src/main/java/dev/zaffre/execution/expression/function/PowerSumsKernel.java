@@ -1,24 +1,53 @@
 package dev.zaffre.execution.expression.function;
 
+import dev.zaffre.columnar.BinnedSum;
 import dev.zaffre.columnar.PowerSums;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.plan.ScalarFunction;
 
-/** PRECISE_SUM and SQUARED_DEVIATION_SUM. */
+/** The functions that prepare the arguments of precise sums, or read their results. */
 record PowerSumsKernel(ScalarFunction function) implements Kernel {
     @Override
     public void apply(Invocation invocation) {
         for (int row = 0; row < invocation.rowCount(); row++) {
-            if (!invocation.isNull(row)) {
+            if (invocation.isNull(row)) {
+                continue;
+            }
+            if (function == ScalarFunction.ROUND_BINNED_SUMS) {
+                roundBinnedSums(invocation, row);
+            } else {
                 invocation.output().setDouble(row, computeResult(invocation, row));
             }
         }
     }
 
+    private static void roundBinnedSums(Invocation invocation, int row) {
+        Vector sums = invocation.getArgument(0);
+        long sumCount = sums.getStringLength(row) / BinnedSum.SIZE;
+        long address = invocation.allocateString(row, sumCount * PowerSums.PAIR_SIZE);
+        for (long index = 0; index < sumCount; index++) {
+            BinnedSum.roundToPair(
+                    sums.getStringAddress(row) + index * BinnedSum.SIZE, address + index * PowerSums.PAIR_SIZE);
+        }
+    }
+
     private double computeResult(Invocation invocation, int row) {
-        long address = invocation.getArgument(0).getStringAddress(row);
-        return function == ScalarFunction.PRECISE_SUM
-                ? PowerSums.getSum(address)
-                : PowerSums.sumSquaredDeviations(
-                        address, invocation.getArgument(1).getDouble(row));
+        Vector first = invocation.getArgument(0);
+        return switch (function) {
+            case PRECISE_SUM -> PowerSums.getSum(first.getStringAddress(row));
+            case SQUARED_DEVIATION_SUM ->
+                PowerSums.sumSquaredDeviations(
+                        first.getStringAddress(row), invocation.getArgument(1).getDouble(row));
+            case PRODUCT_ERROR ->
+                PowerSums.computeProductError(
+                        first.getDouble(row), invocation.getArgument(1).getDouble(row));
+            default ->
+                PowerSums.sumDeviationProducts(
+                        first.getStringAddress(row),
+                        invocation.getArgument(1).getStringAddress(row),
+                        invocation.getArgument(2).getStringAddress(row),
+                        invocation.getArgument(3).getDouble(row),
+                        invocation.getArgument(4).getDouble(row));
+        };
     }
 }

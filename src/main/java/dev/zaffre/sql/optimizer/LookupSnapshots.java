@@ -1,0 +1,138 @@
+package dev.zaffre.sql.optimizer;
+
+import static dev.zaffre.sql.logical.Scalars.test;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableBiMap;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.JoinKey;
+import dev.zaffre.sql.logical.LogicalQuery;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Snapshot;
+import dev.zaffre.sql.logical.Relation.Union;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Repeatability;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the repeated evaluations of a join with one lookup table the same row for each key, although the store changes. Each join
+ * reads a snapshot instead of the store: the rows of the previous snapshot, and those of its own keys that this lacks.
+ */
+final class LookupSnapshots {
+    private final ColumnRegistry columns;
+    private final Repeatability repeatability;
+
+    /** The columns that any of the joins reads. */
+    private final Scan table;
+
+    /** Unlike the table's key, it also has a value if the store has no such row. */
+    private final ColumnReference requestedKey;
+
+    private @Nullable Snapshot latest;
+
+    private LookupSnapshots(ColumnRegistry columns, Repeatability repeatability, List<Scan> scans, BitSet readIds) {
+        this.columns = columns;
+        this.repeatability = repeatability;
+        Scan first = scans.getFirst();
+        Map<ColumnReference, TableColumn> readColumns = new LinkedHashMap<>();
+        scans.stream()
+                .flatMap(scan -> scan.columns().entrySet().stream())
+                .filter(column -> readIds.get(column.getKey().index()))
+                .map(Map.Entry::getValue)
+                .distinct()
+                .forEach(column -> readColumns.put(columns.create(first.table(), column), column));
+        table = new Scan(first.table(), readColumns, List.of());
+        requestedKey = columns.create(requireNonNull(table.findLookupKey()));
+    }
+
+    /** {@code root} is the optimized plan of {@code query}, in which each lookup is a join on the table's key. */
+    static Relation rewrite(Relation root, LogicalQuery query, ColumnRegistry columns) {
+        Map<String, List<Scan>> scansByTable = listNodes(root)
+                .filter(node -> node instanceof Join join && findRepeatedKey(join, query.repeatability()) != null)
+                .map(join -> (Scan) ((Join) join).right())
+                .collect(Collectors.groupingBy(scan -> scan.table().name()));
+        scansByTable.values().removeIf(scans -> scans.size() == 1);
+        if (scansByTable.isEmpty()) {
+            return root;
+        }
+        BitSet readIds = Relations.findIds(query.outputs());
+        listNodes(root).forEach(node -> readIds.or(Relations.findIds(Relations.listExpressions(node))));
+        return replaceLookups(
+                root,
+                scansByTable.values().stream()
+                        .map(scans -> new LookupSnapshots(columns, query.repeatability(), scans, readIds))
+                        .toList());
+    }
+
+    private static Stream<Relation> listNodes(Relation node) {
+        return Stream.concat(
+                Stream.of(node), Relations.listInputs(node).stream().flatMap(LookupSnapshots::listNodes));
+    }
+
+    private static @Nullable JoinKey findRepeatedKey(Join join, Repeatability repeatability) {
+        return (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)
+                        && join.right() instanceof Scan scan
+                        && repeatability.isRepeatedLookup(scan)
+                ? JoinKey.findLookupKey(scan, join.conditions())
+                : null;
+    }
+
+    private static Relation replaceLookups(Relation node, List<LookupSnapshots> tables) {
+        Relation result = Relations.mapInputs(node, input -> replaceLookups(input, tables));
+        for (LookupSnapshots snapshots : tables) {
+            result = result instanceof Join join ? snapshots.replaceLookup(join) : result;
+        }
+        return result;
+    }
+
+    private Relation replaceLookup(Join join) {
+        JoinKey key = findRepeatedKey(join, repeatability);
+        if (key == null || !(join.right() instanceof Scan scan) || !scan.table().equals(table.table())) {
+            return join;
+        }
+        Relation left = repeatability.makeRepeatable(join.left(), List.of(key.left()));
+        latest = addKeys(left, key.convertLeft());
+        Map<ColumnReference, Expression> aliases = new LinkedHashMap<>();
+        Map<TableColumn, ColumnReference> sources =
+                ImmutableBiMap.copyOf(table.columns()).inverse();
+        scan.columns().forEach((alias, column) -> aliases.compute(alias, (_, _) -> sources.get(column)));
+        return new Join(
+                join.kind(),
+                left,
+                new Extend(latest, aliases),
+                Relations.concatenate(scan.filters(), join.conditions()));
+    }
+
+    private Snapshot addKeys(Relation probe, Expression key) {
+        Expression value = key.type().equals(requestedKey.type())
+                ? key
+                : Scalars.call(ScalarFunction.TRY_CAST, requestedKey.type(), key);
+        ColumnReference newKey = columns.create(value);
+        Relation keys = new Aggregate(new Extend(probe, Map.of(newKey, value)), List.of(newKey), Map.of());
+        if (latest != null) {
+            keys = new Join(JoinKind.ANTI, keys, latest, List.of(test(ScalarFunction.EQUAL, newKey, requestedKey)));
+        }
+        Expression isMatch = test(ScalarFunction.EQUAL, newKey, requireNonNull(table.findLookupKey()));
+        Relation rows =
+                new Extend(new Join(JoinKind.LEFT, keys, table, List.of(isMatch)), Map.of(requestedKey, newKey));
+        List<ColumnReference> layout = Relations.concatenate(table.columns().keySet(), List.of(requestedKey));
+        return new Snapshot(
+                latest == null ? rows : new Union(List.of(latest, rows), layout, List.of(layout, layout)), layout);
+    }
+}
