@@ -12,10 +12,12 @@ import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
 import dev.zaffre.storage.TableAdministration.TableSummary;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -109,7 +111,7 @@ final class TableCommand {
             @Mixin WriterOption writer)
             throws IOException {
         Append request = new Append(files.tableName, files.createSource(), predicate, requestId);
-        RowCounts counts = writer.requestChange(TableAdministration.APPEND_ROWS, request);
+        RowCounts counts = requestChange(writer, TableAdministration.APPEND_ROWS, request);
         if (counts.isRepeat()) {
             System.out.println("Nothing changed: this request was already appended to " + files.tableName + ".");
             return;
@@ -132,7 +134,7 @@ final class TableCommand {
             @Mixin WriterOption writer)
             throws IOException {
         Deletion request = new Deletion(name, predicate);
-        printDeletion(writer.requestChange(TableAdministration.DELETE_ROWS, request), name);
+        printDeletion(requestChange(writer, TableAdministration.DELETE_ROWS, request), name);
     }
 
     @Command(name = "drop", description = "Remove a table. Its files are deleted when no query uses them.")
@@ -142,7 +144,22 @@ final class TableCommand {
     }
 
     private static void changeTable(TableChange change, WriterOption writer) throws IOException {
-        printTables(writer.requestChange(TableAdministration.CHANGE_TABLE, change));
+        printTables(requestChange(writer, TableAdministration.CHANGE_TABLE, change));
+    }
+
+    private static <H, R> R requestChange(WriterOption writer, RequestType<H, R> type, H request) throws IOException {
+        AtomicBoolean isPending = new AtomicBoolean(true);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (isPending.get()) {
+                ClusterCommand.printWarning(
+                        "The change is not confirmed, but may take effect. The command was terminated");
+            }
+        }));
+        try {
+            return writer.requestChange(type, request);
+        } finally {
+            isPending.set(false);
+        }
     }
 
     private static void printDeletion(RowCounts counts, String tableName) {
