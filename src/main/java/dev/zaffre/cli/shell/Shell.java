@@ -2,6 +2,7 @@ package dev.zaffre.cli.shell;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.CharMatcher;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.BufferedReader;
@@ -42,14 +43,15 @@ public final class Shell {
     public void runScript(BufferedReader input) throws IOException {
         isCancelled = false;
         StatementSplitter splitter = new StatementSplitter();
-        String line;
-        while (!hasExited && (line = input.readLine()) != null) {
-            line = StatementSplitter.stripByteOrderMark(line);
+        String text;
+        while (!hasExited && !(text = readTerminatedLine(input)).isEmpty()) {
+            String content = CharMatcher.anyOf("\r\n").trimTrailingFrom(text);
+            String line = splitter.isWithinQuotes() ? content : StatementSplitter.stripByteOrderMark(content);
             boolean isCommand = !splitter.hasPartialStatement() && isCommand(line);
             if (isCommand) {
                 runCommand(line);
             }
-            for (Statement statement : splitter.addLine(isCommand ? "" : line)) {
+            for (Statement statement : splitter.addLine(isCommand ? "" : line, text.substring(content.length()))) {
                 runStatement(statement);
             }
         }
@@ -96,6 +98,24 @@ public final class Shell {
         script.lines()
                 .forEach(line -> splitter.addLine(!splitter.hasPartialStatement() && isCommand(line) ? "" : line));
         return !splitter.hasPartialStatement();
+    }
+
+    /** Returns the next line with its LF, CR or CRLF, or an empty string at the end of {@code input}. */
+    private static String readTerminatedLine(BufferedReader input) throws IOException {
+        StringBuilder line = new StringBuilder();
+        int character = 0;
+        while (character != '\n' && character != '\r' && (character = input.read()) >= 0) {
+            line.append((char) character);
+        }
+        if (character == '\r') {
+            input.mark(1);
+            if (input.read() == '\n') {
+                line.append('\n');
+            } else {
+                input.reset();
+            }
+        }
+        return line.toString();
     }
 
     private static Pattern compileCommand(String regex) {
@@ -149,6 +169,14 @@ public final class Shell {
         } catch (ZaffreException e) {
             String hint = e.getCode() == ErrorCode.UNAUTHENTICATED ? " (use --token-file or ZAFFRE_TOKEN)" : "";
             reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
+        } catch (OutputException e) {
+            if (exportFile == null) {
+                // No later statement could print its result either.
+                throw e.getFailure();
+            }
+            reportError(FailureText.describeFailure(e.getFailure()));
+        } catch (IOException e) {
+            reportError(FailureText.describeFailure(e));
         }
     }
 

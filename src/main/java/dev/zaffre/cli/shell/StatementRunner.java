@@ -3,16 +3,22 @@ package dev.zaffre.cli.shell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.client.QueryRequest;
+import dev.zaffre.client.ResultColumn;
 import dev.zaffre.client.ResultReader;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement at a time and prints its result. Any thread may cancel it. */
 public final class StatementRunner {
+    private interface OutputAction {
+        void run() throws IOException;
+    }
+
     private final ZaffreClient client;
     private final OptionalLong pageSize;
     private final PrintWriter errorOutput;
@@ -52,6 +58,14 @@ public final class StatementRunner {
         errorOutput.println(TerminalText.escapeLines(message));
     }
 
+    private static void writeOutput(OutputAction action) throws OutputException {
+        try {
+            action.run();
+        } catch (IOException e) {
+            throw new OutputException(e);
+        }
+    }
+
     private <T> long printResult(String sql, ResultPrinter<T> printer, Destination destination) throws IOException {
         try (ResultReader<T> reader = client.readResult(QueryRequest.of(sql), printer.getDecoder(), pageSize);
                 ProgressLine progress = new ProgressLine(reader, errorOutput)) {
@@ -68,10 +82,11 @@ public final class StatementRunner {
                 if (!destination.isFile()) {
                     progress.close();
                 }
-                printer.printPage(reader.getQuery().getColumns(), page, offset, destination.stream());
+                List<ResultColumn> columns = reader.getQuery().getColumns();
+                writeOutput(() -> printer.printPage(columns, page, offset, destination.stream()));
             }
-            destination.stream()
-                    .write(printer.formatFooter(reader.getReadRowCount()).getBytes(UTF_8));
+            writeOutput(() -> destination.stream()
+                    .write(printer.formatFooter(reader.getReadRowCount()).getBytes(UTF_8)));
             return reader.getReadRowCount();
         } finally {
             runningReader = null;

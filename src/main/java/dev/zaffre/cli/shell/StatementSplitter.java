@@ -34,8 +34,12 @@ public final class StatementSplitter {
         return text.startsWith("\uFEFF") ? text.substring(1) : text;
     }
 
-    /** Returns the statements that {@code line} completes. */
     List<Statement> addLine(String line) {
+        return addLine(line, "\n");
+    }
+
+    /** Returns the statements that {@code line} completes. Its {@code terminator} is kept within quotes, and otherwise is LF. */
+    List<Statement> addLine(String line, String terminator) {
         List<Statement> statements = new ArrayList<>();
         lineNumber++;
         String text = line + "\n";
@@ -56,7 +60,14 @@ public final class StatementSplitter {
                 index += length;
             }
         }
+        if (quote != 0) {
+            statement.replace(statement.length() - 1, statement.length(), terminator);
+        }
         return statements;
+    }
+
+    boolean isWithinQuotes() {
+        return quote != 0;
     }
 
     boolean hasPartialStatement() {

@@ -33,7 +33,7 @@ class ShellTest {
 
     @AutoClose
     private final FakeCoordinator coordinator = new FakeCoordinator(sql -> switch (sql) {
-        case "rows" -> new Result(COLUMNS, ROWS);
+        case "rows", "'a\r\nb\rc\n\uFEFF'" -> new Result(COLUMNS, ROWS);
         case "brackets" -> new Result(COLUMNS, BRACKET_ROWS);
         case "empty", "SHOW TABLES", "DESCRIBE \"a b\"" -> new Result(COLUMNS, List.of());
         case "controls" -> new Result(COLUMNS, List.of(List.of(1, "\033[2J\r\n\t\u009b" + (char) 0x202e + "$")));
@@ -137,6 +137,23 @@ class ShellTest {
         assertThat(Json.TEXT.readValue(jsonFile.toFile(), Result.class)).isEqualTo(new Result(COLUMNS, ROWS));
         assertThat(errorOutput.toString()).contains("a.parquet; expected a .csv or .json file");
         assertThat(parquetFile).doesNotExist();
+    }
+
+    @Test
+    void lineTerminatorsWithinQuotesAreKept() throws IOException {
+        assertThat(runScript(OutputFormat.CSV, "\\d\r\n'a\r\nb\rc\n\uFEFF';\r"))
+                .as("%s", errorOutput)
+                .isTrue();
+    }
+
+    @Test
+    void aScriptContinuesAfterAnUnwritableExport(@TempDir Path directory) throws IOException {
+        assertThat(runScript(
+                        OutputFormat.TABLE, "\\export %s\nempty;\nrows".formatted(directory.resolve("missing/a.csv"))))
+                .isFalse();
+
+        assertThat(errorOutput.toString()).contains("No such file");
+        assertThat(output.toString(UTF_8)).endsWith("(3 rows)\n");
     }
 
     @Test
