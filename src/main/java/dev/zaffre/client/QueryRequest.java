@@ -25,6 +25,9 @@ public record QueryRequest(
         List<@Nullable Object> parameters,
         boolean retain,
         @Nullable Long limit) {
+    /** A value that a JSON number or string would turn into a DECIMAL, or into the DATE beside it. */
+    record TypedValue(String type, String value) {}
+
     public QueryRequest {
         List<@Nullable Object> values = new ArrayList<>();
         for (Object parameter : parameters) {
@@ -54,9 +57,11 @@ public record QueryRequest(
             case null -> null;
             // With an exponent, the server would take it for a DOUBLE.
             case BigDecimal number when number.scale() < 0 -> number.toBigInteger();
-            case String _, Boolean _, Number _ -> parameter;
+            case Float number -> new TypedValue("REAL", number.toString());
+            case Double number -> new TypedValue("DOUBLE", number.toString());
+            case String _, Boolean _, Number _, TypedValue _ -> parameter;
             case LocalDate date -> date.toString();
-            case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+            case LocalDateTime time -> new TypedValue("TIMESTAMP", DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time));
             default ->
                 throw new ZaffreException(
                         ErrorCode.INVALID_VALUE,

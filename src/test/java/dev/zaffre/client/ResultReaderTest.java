@@ -94,6 +94,19 @@ class ResultReaderTest {
     }
 
     @Test
+    void floatsAndTimestampsKeepTheirTypes() throws IOException {
+        QueryRequest request = QueryRequest.of(
+                "SELECT DATE '2026-01-03' < ?, 0.1::real = ?, ? / 9007199254740992 > 0",
+                LocalDateTime.of(2026, 1, 3, 12, 0),
+                0.1f,
+                1000.0);
+
+        try (ResultReader<JsonNode> reader = client.readResult(request, DECODER)) {
+            assertThat(reader.readPage().content()).hasToString("[[true,true,true]]");
+        }
+    }
+
+    @Test
     void aSubmissionWhoseResponseIsLostCreatesOneQuery() throws IOException {
         long admittedCount = cluster.sumMetric("zaffre_queries_admitted_total");
         try (ResponseDroppingProxy proxy = new ResponseDroppingProxy(url);

@@ -67,6 +67,7 @@ class BoundParametersTest {
             SELECT ?, ?          | [1]            | INVALID_REQUEST | values is 1, expected 2
             SELECT 1             | [1]            | INVALID_REQUEST | values is 1, expected 0
             SELECT ?             | [[1]]          | INVALID_REQUEST | parameters[0] is [1]
+            SELECT ?             | [{"type": "REAL", "value": "x"}] | INVALID_REQUEST | parameters[0] is
             SELECT ?             | 1              | INVALID_REQUEST | expected an array
             SELECT ?             | [1e999999999]  | INVALID_VALUE   | 1E+999999999
             SELECT ?, $1         | [1]            | INVALID_SQL     | both ? and $n

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a result from the spool, page by page, as batches of a client's size. One thread at a time uses it. */
@@ -35,6 +36,7 @@ final class BatchReader implements AutoCloseable {
 
     private Page page = new Page(0, 0, false, true);
     private @Nullable PageCursor cursor;
+    private int minPageRowCount = DEFAULT_MIN_PAGE_ROW_COUNT;
     private long nextRow;
     private Batch unreadRows = NO_ROWS;
 
@@ -61,15 +63,23 @@ final class BatchReader implements AutoCloseable {
     CompletableFuture<Page> requestNextPage() {
         closeCursor();
         long offset = page.getNextOffset();
-        long unitRowCount = batchRowCount.orElse(DEFAULT_MIN_PAGE_ROW_COUNT);
+        long unitRowCount = batchRowCount.orElse(minPageRowCount);
         // A page is complete once the row after it exists.
         long availableRowCount = Math.min(query.getRowCount() - offset - 1, MAX_PAGE_ROW_COUNT);
         long limit = Math.max(1, availableRowCount / unitRowCount) * unitRowCount;
         return query.awaitPage(offset, limit, offset, UNLIMITED_WAIT);
     }
 
-    void openPage(Page nextPage) {
-        page = nextPage;
+    /** Opens the page of a completed request. If the spool cannot hold the default size, the next request is smaller. */
+    void openPage(CompletableFuture<Page> request) {
+        if (batchRowCount.isEmpty()
+                && minPageRowCount > 1
+                && request.state() == Future.State.FAILED
+                && ZaffreException.from(request.exceptionNow()).getCode() == ErrorCode.PAGE_TOO_LARGE) {
+            minPageRowCount = 1;
+        } else {
+            page = request.join();
+        }
     }
 
     /** Returns the next batch of the open page, valid until the next call. */

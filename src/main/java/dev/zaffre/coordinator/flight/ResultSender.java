@@ -10,6 +10,8 @@ import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.transport.TransportSettings;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.flight.FlightConstants;
 import org.apache.arrow.flight.FlightProducer.CallContext;
@@ -37,6 +39,7 @@ final class ResultSender implements AutoCloseable {
     private final AtomicLong freeWindowBytes;
     private final long maxWindowDeficit;
     private final FairExecutor executor;
+    private final Set<String> streamedQueryIds = ConcurrentHashMap.newKeySet();
 
     ResultSender(QueryRegistry registry, BufferAllocator allocator, Configuration configuration) {
         this.registry = registry;
@@ -69,16 +72,17 @@ final class ResultSender implements AutoCloseable {
     void sendResult(String queryId, CallContext context, ServerStreamListener listener) {
         User user = CallAuthenticator.getUser(context);
         Query query = registry.getQuery(user, queryId);
-        BatchReader reader = new BatchReader(query, parseBatchRowCount(context), maxBatchBytes);
+        OptionalInt batchRowCount = parseBatchRowCount(context);
+        if (!streamedQueryIds.add(queryId)) {
+            throw new ZaffreException(ErrorCode.INVALID_REQUEST, "Another DoGet call is reading this ticket");
+        }
+        BatchReader reader = new BatchReader(query, batchRowCount, maxBatchBytes);
         BatchWriter writer = new BatchWriter(
                 query.getColumns(), listener, allocator, new SendWindow(freeWindowBytes, maxWindowDeficit));
-        new ResultStream(
-                        query,
-                        reader,
-                        writer,
-                        listener,
-                        executor.bindOwner(query.getResourceOwner(), 1),
-                        () -> registry.deleteQuery(user, queryId))
+        new ResultStream(query, reader, writer, listener, executor.bindOwner(query.getResourceOwner(), 1), () -> {
+                    registry.deleteQuery(query);
+                    streamedQueryIds.remove(queryId);
+                })
                 .start();
     }
 

@@ -131,7 +131,7 @@ final class ResultStream {
             return false;
         }
         requestedPage = null;
-        reader.openPage(page.join());
+        reader.openPage(page);
         return true;
     }
 

@@ -6,12 +6,15 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.sql.logical.Scalars;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -37,6 +40,9 @@ public final class ApiRequests {
     private static final String DEFAULT_WAIT = "30s";
     private static final String DEFAULT_LIMIT = "1000";
     private static final BigInteger MAX_LONG = BigInteger.valueOf(Long.MAX_VALUE);
+
+    private static final Map<String, Type> PARAMETER_TYPES =
+            Map.of("REAL", Type.REAL, "DOUBLE", Type.DOUBLE, "TIMESTAMP", Type.TIMESTAMP);
 
     /** {@code limit} is that of the first page, if the response is to include it. */
     record Submission(
@@ -118,12 +124,29 @@ public final class ApiRequests {
                         case BOOLEAN -> parameter.booleanValue();
                         case NUMBER -> parameter.numberValue();
                         case STRING -> parameter.textValue();
+                        case OBJECT -> readTypedValue(parameter, values.size());
                         default ->
                             throw createError("parameters[" + values.size() + "] is " + parameter
-                                    + ", expected a string, a number, true, false or null");
+                                    + ", expected a string, a number, true, false, null or an object");
                     });
         }
         return values;
+    }
+
+    private static Literal readTypedValue(JsonNode parameter, int index) {
+        Type type = PARAMETER_TYPES.get(parameter.path("type").asText());
+        if (type != null
+                && parameter.size() == 2
+                && parameter.path("value").isTextual()
+                && Scalars.cast(
+                                new Literal(
+                                        Type.VARCHAR, parameter.path("value").asText()),
+                                type)
+                        instanceof Literal value) {
+            return value;
+        }
+        throw createError("parameters[" + index + "] is " + parameter
+                + ", expected the type REAL, DOUBLE or TIMESTAMP, and a string of that type as its value");
     }
 
     private static @Nullable String readProperty(

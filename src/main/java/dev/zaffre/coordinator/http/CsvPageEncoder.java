@@ -1,7 +1,6 @@
 package dev.zaffre.coordinator.http;
 
-import static dev.zaffre.coordinator.http.TextValues.HIGH_BITS;
-import static dev.zaffre.coordinator.http.TextValues.LOW_BITS;
+import static dev.zaffre.coordinator.http.TextValues.findByte;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -81,8 +80,8 @@ final class CsvPageEncoder implements PageEncoder {
     }
 
     private long encodeRow(Vector[] vectors, int row, long address) {
-        if (vectors.length == 1 && vectors[0].isNull(row)) {
-            // Readers skip an empty line.
+        if (vectors.length == 1 && vectors[0].isNull(row) && vectors[0].getLayout() != Layout.STRING) {
+            // Some readers skip an empty line, so only a string's NULL is one, where quotes would mean another value.
             address = TextValues.writeWord(EMPTY_STRING_WORD, 2, address);
         }
         for (Vector vector : vectors) {
@@ -111,12 +110,6 @@ final class CsvPageEncoder implements PageEncoder {
             }
         }
         return target + length;
-    }
-
-    /** Sets the high bit of the first byte that equals {@code character}, and maybe those of later bytes. */
-    private static long findByte(long word, char character) {
-        long difference = word ^ (character * LOW_BITS);
-        return (difference - LOW_BITS) & ~difference & HIGH_BITS;
     }
 
     private static boolean requiresQuotes(int character) {

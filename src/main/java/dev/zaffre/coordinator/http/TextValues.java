@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 
 /** Writes numbers as ASCII text. Each method returns the end address, and may overwrite 8 bytes after it. */
-final class TextValues {
+public final class TextValues {
     /** The lowest and the highest bit of each byte of a word. */
     static final long LOW_BITS = 0x0101010101010101L;
 
@@ -23,6 +23,12 @@ final class TextValues {
             .toArray();
 
     private TextValues() {}
+
+    /** Sets the high bit of the first byte that equals {@code character}, and maybe those of later bytes. */
+    public static long findByte(long word, char character) {
+        long difference = word ^ (character * LOW_BITS);
+        return (difference - LOW_BITS) & ~difference & HIGH_BITS;
+    }
 
     /** Returns up to 8 ASCII characters as a little-endian word. */
     static long toWord(String text) {

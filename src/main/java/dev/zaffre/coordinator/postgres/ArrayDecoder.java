@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.postgres;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ final class ArrayDecoder {
     private static final Pattern ELEMENT = Pattern.compile(
             "\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<plain>[^\"\\\\{},]++))(?:,|}\\z)", Pattern.DOTALL);
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
+
+    private static final CharMatcher ASCII_WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
 
     private ArrayDecoder() {}
 
@@ -52,8 +55,9 @@ final class ArrayDecoder {
         for (int offset = text.equals("{}") ? 2 : 1; offset < text.length(); offset = element.end()) {
             checkArgument(element.region(offset, text.length()).lookingAt());
             String plain = element.group("plain");
-            String value =
-                    plain == null ? ESCAPE.matcher(element.group("quoted")).replaceAll("$1") : plain.strip();
+            String value = plain == null
+                    ? ESCAPE.matcher(element.group("quoted")).replaceAll("$1")
+                    : ASCII_WHITESPACE.trimFrom(plain);
             elements.add(plain != null && value.equalsIgnoreCase("null") ? null : UTF_8.encode(value));
             checkValueCount(elements.size());
         }

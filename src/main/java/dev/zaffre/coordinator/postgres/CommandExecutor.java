@@ -122,7 +122,8 @@ final class CommandExecutor {
         portal.getStatement().checkColumns(result.getColumns(), portal.getFormats());
         return result.sendRows(
                 maxRowCount,
-                new DataRowEncoder(portal.getFormats(), result.getColumns().size()),
+                new DataRowEncoder(
+                        portal.getFormats(), result.getColumns().size(), /* allowsNul= */ parameters.isJdbcClient()),
                 writer);
     }
 

@@ -1,6 +1,9 @@
 package dev.zaffre.coordinator.postgres;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.coordinator.http.TextValues;
+import dev.zaffre.memory.NativeMemory;
 
 /** Writes DataRow messages. */
 final class DataRowEncoder implements RowEncoder {
@@ -9,7 +12,11 @@ final class DataRowEncoder implements RowEncoder {
     private final TextFormat textFormat = new TextFormat();
     private final boolean[] isBinary;
 
-    DataRowEncoder(Formats formats, int columnCount) {
+    private final boolean allowsNul;
+
+    /** A client that treats values as C strings would cut a text at NUL, so that fails unless {@code allowsNul}. */
+    DataRowEncoder(Formats formats, int columnCount, boolean allowsNul) {
+        this.allowsNul = allowsNul;
         isBinary = new boolean[columnCount];
         for (int index = 0; index < columnCount; index++) {
             isBinary[index] = formats.isBinary(index);
@@ -25,9 +32,22 @@ final class DataRowEncoder implements RowEncoder {
         return RowEncoder.finishMessage('D', address, endAddress);
     }
 
+    private static void checkNoNul(long address, int length) {
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            long matches = TextValues.findByte(NativeMemory.getLong(address + offset), '\0');
+            if (matches != 0 && offset + Long.numberOfTrailingZeros(matches) / Byte.SIZE < length) {
+                throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
+                        "A text value has the byte 0x00, which PostgreSQL's text format excludes; request binary results, or use COPY");
+            }
+        }
+    }
+
     private long writeField(Vector column, int row, boolean isBinaryField, long address) {
         if (column.isNull(row)) {
             return BinaryFormat.writeInt(NULL_LENGTH, address);
+        }
+        if (!allowsNul && !isBinaryField && column.type().kind() == Type.Kind.VARCHAR) {
+            checkNoNul(column.getStringAddress(row), column.getStringLength(row));
         }
         long valueAddress = address + Integer.BYTES;
         long endAddress = isBinaryField

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.postgres;
 import static dev.zaffre.coordinator.postgres.SqlNode.findIndex;
 import static dev.zaffre.coordinator.postgres.SqlNode.matchesAt;
 
+import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,21 +64,14 @@ final class EmptySelects {
                 && !matchesAt(from, index - 2, "left", "outer", "distinct");
     }
 
-    /** Without GROUP BY, an aggregate has a row also for an empty input. */
+    /** Without GROUP BY, an aggregate or HAVING has a row also for an empty input. */
     private static boolean hasAggregate(List<SqlNode> nodes) {
         return !matchesAt(nodes, 0, "select")
                 && nodes.stream()
-                        .anyMatch(node -> node.token()
-                                        .isAnyOf(
-                                                "count",
-                                                "sum",
-                                                "avg",
-                                                "min",
-                                                "max",
-                                                "bool_and",
-                                                "bool_or",
-                                                "string_agg",
-                                                "array_agg")
+                        .anyMatch(node -> (node.token().kind() == Token.Kind.WORD
+                                        && Operation.AGGREGATE_NAMES.contains(
+                                                node.token().text()))
+                                || node.token().isAnyOf("array_agg", "having")
                                 || hasAggregate(node.children()));
     }
 

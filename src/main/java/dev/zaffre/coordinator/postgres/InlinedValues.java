@@ -8,7 +8,9 @@ import dev.zaffre.sql.parser.Lexer;
 import dev.zaffre.sql.parser.Token;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -27,6 +29,8 @@ record InlinedValues(Select query, List<ByteBuffer> values) {
         List<Token> tokens = Lexer.tokenize(query.sql());
         List<Placeholder> placeholders = new ArrayList<>();
         List<ByteBuffer> values = new ArrayList<>();
+        // A repeated expression keeps one parameter, so that GROUP BY matches it.
+        Map<List<String>, Integer> indexesByContext = new HashMap<>();
         for (int index = 2; index < tokens.size(); index++) {
             Token token = tokens.get(index);
             int offset = token.position().offset();
@@ -35,13 +39,19 @@ record InlinedValues(Select query, List<ByteBuffer> values) {
                     && VALUE.matcher(query.sql())
                             .region(offset - 1, query.sql().length())
                             .lookingAt()) {
+                List<String> context = tokens.subList(Math.max(0, index - 3), index + 1).stream()
+                        .map(Token::text)
+                        .toList();
+                int valueIndex = indexesByContext.computeIfAbsent(context, _ -> values.size());
                 placeholders.add(new Placeholder(
-                        values.size(),
+                        valueIndex,
                         offset,
                         offset + token.text().length() + 2,
                         /* isRowCount= */ false,
                         /* isArray= */ false));
-                values.add(UTF_8.encode(token.text()));
+                if (valueIndex == values.size()) {
+                    values.add(UTF_8.encode(token.text()));
+                }
             }
         }
         return new InlinedValues(new Select(query.sql(), placeholders, query.usesCatalog()), values);

@@ -89,7 +89,7 @@ final class QueryRunner {
         SessionParameters.Snapshot session = parameters.createSnapshot();
         return runPlanning(sql, () -> {
             String rewritten = query.usesCatalog()
-                    ? new CatalogRewriter(new SystemCatalog(catalog.listTables(), session)).rewriteQuery(sql)
+                    ? new CatalogRewriter(new SystemCatalog(catalog.listTables(), session, values)).rewriteQuery(sql)
                     : sql;
             return bindValues(rewritten, Placeholders.findPlaceholders(Lexer.tokenize(rewritten)), values);
         });

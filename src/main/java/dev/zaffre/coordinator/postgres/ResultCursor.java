@@ -6,6 +6,8 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
@@ -35,6 +37,7 @@ final class ResultCursor implements AutoCloseable {
     private final Query query;
     private final Cancellation cancellation;
     private final Runnable deleteAction;
+    private int minPageRowCount = MIN_PAGE_ROW_COUNT;
     private long nextRow;
     private boolean isFinished;
 
@@ -93,11 +96,7 @@ final class ResultCursor implements AutoCloseable {
         try {
             while (!isFinished && nextRow - startRow < maxRowCount) {
                 cancellation.checkNotCancelled();
-                // A page is complete once the row after it exists.
-                long availableRowCount =
-                        Math.clamp(query.getRowCount() - nextRow - 1, MIN_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT);
-                long limit = Math.min(availableRowCount, maxRowCount - (nextRow - startRow));
-                Page page = cancellation.awaitResult(query.awaitPage(nextRow, limit, nextRow, UNLIMITED_WAIT));
+                Page page = awaitPage(maxRowCount - (nextRow - startRow));
                 pageConsumer.accept(page);
                 nextRow = page.getNextOffset();
                 isFinished = page.endOfResults();
@@ -110,6 +109,21 @@ final class ResultCursor implements AutoCloseable {
             close();
         }
         return nextRow - startRow;
+    }
+
+    private Page awaitPage(long maxRowCount) {
+        // A page is complete once the row after it exists.
+        long availableRowCount = Math.clamp(query.getRowCount() - nextRow - 1, minPageRowCount, MAX_PAGE_ROW_COUNT);
+        long limit = Math.min(availableRowCount, maxRowCount);
+        try {
+            return cancellation.awaitResult(query.awaitPage(nextRow, limit, nextRow, UNLIMITED_WAIT));
+        } catch (RuntimeException e) {
+            if (minPageRowCount == 1 || ZaffreException.from(e).getCode() != ErrorCode.PAGE_TOO_LARGE) {
+                throw e;
+            }
+            minPageRowCount = 1;
+            return awaitPage(maxRowCount);
+        }
     }
 
     /** Returns the offset of the first row that was not sent. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
@@ -23,6 +24,7 @@ final class SessionHandler extends ChannelDuplexHandler {
     private static final int MAX_QUEUED_BYTE_COUNT = 256 << 10;
 
     private static final int MESSAGE_OBJECT_BYTES = 64;
+    private static final long PROBE_INTERVAL_MILLIS = 1000;
 
     private final Session session;
     private final Executor executor;
@@ -32,6 +34,7 @@ final class SessionHandler extends ChannelDuplexHandler {
     private long unsentByteCount;
     private long retainedByteCount;
     private boolean isRunning;
+    private boolean isProbeScheduled;
 
     SessionHandler(Session session, Executor executor, LongConsumer bufferListener) {
         this.session = session;
@@ -48,6 +51,7 @@ final class SessionHandler extends ChannelDuplexHandler {
         queuedByteCount += byteCount;
         bufferListener.accept(byteCount);
         context.channel().config().setAutoRead(queuedByteCount < MAX_QUEUED_BYTE_COUNT);
+        scheduleProbe(context);
     }
 
     @Override
@@ -80,6 +84,27 @@ final class SessionHandler extends ChannelDuplexHandler {
         long byteCount = ((ByteBuf) output).readableBytes();
         addUnsentBytes(byteCount);
         context.write(output, promise).addListener(_ -> addUnsentBytes(-byteCount));
+    }
+
+    /** While reading is paused, only a write detects a closed connection. ParameterStatus is valid at any time. */
+    private void scheduleProbe(ChannelHandlerContext context) {
+        if (isProbeScheduled
+                || context.channel().config().isAutoRead()
+                || !context.channel().isActive()) {
+            return;
+        }
+        isProbeScheduled = true;
+        context.executor().schedule(() -> sendProbe(context), PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void sendProbe(ChannelHandlerContext context) {
+        isProbeScheduled = false;
+        if (unsentByteCount == 0 && !context.channel().config().isAutoRead()) {
+            MessageWriter writer = new MessageWriter(context.channel());
+            writer.writeParameterStatus("server_encoding", "UTF8");
+            writer.flush();
+        }
+        scheduleProbe(context);
     }
 
     private void addUnsentBytes(long change) {

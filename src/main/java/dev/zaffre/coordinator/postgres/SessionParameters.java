@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,10 @@ final class SessionParameters {
     /** JDBC sends its JVM's time zone unasked, and is told that the session's is UTC. */
     private static final Pattern IGNORED_STARTUP_KEY = Pattern.compile("(?i)user|database|options|timezone|_pq_\\..*");
 
-    private static final Pattern STARTUP_OPTION = Pattern.compile("(?:-c *|--)(\\w+)=(\\S*)");
+    /** A backslash escapes the next character of a value. */
+    private static final Pattern STARTUP_OPTION =
+            Pattern.compile("(?:-c\\s*+|--)(?<key>[\\w.-]++)=(?<value>(?:[^\\s\\\\]++|\\\\.)*+)\\s*+");
+
     private static final Pattern DURATION = Pattern.compile("(\\d+) ?(\\w*)");
 
     /** An immutable copy of what a query can ask about its session. */
@@ -44,10 +48,7 @@ final class SessionParameters {
         for (SessionParameter parameter : SessionParameter.values()) {
             initialValues.put(parameter, parameter.getDefaultValue());
         }
-        STARTUP_OPTION
-                .matcher(startupParameters.getOrDefault("options", ""))
-                .results()
-                .forEach(option -> setInitialValue(option.group(1), option.group(2)));
+        applyStartupOptions(startupParameters.getOrDefault("options", "").strip());
         Maps.filterKeys(
                         startupParameters,
                         key -> !IGNORED_STARTUP_KEY.matcher(key).matches())
@@ -114,6 +115,22 @@ final class SessionParameters {
 
     private String getValue(SessionParameter parameter) {
         return transactionValues.getOrDefault(parameter, requireNonNull(committedValues.get(parameter)));
+    }
+
+    private void applyStartupOptions(String options) {
+        Matcher option = STARTUP_OPTION.matcher(options);
+        for (int offset = 0; offset < options.length(); offset = option.end()) {
+            if (!option.region(offset, options.length()).lookingAt()) {
+                throw SqlState.SYNTAX_ERROR.createError(
+                        "options has '" + options.substring(offset) + "', expected -c name=value or --name=value");
+            }
+            // As in PostgreSQL, a qualified name is accepted without a definition.
+            if (!option.group("key").contains(".")) {
+                setInitialValue(
+                        option.group("key").replace('-', '_'),
+                        option.group("value").replaceAll("\\\\(.)", "$1"));
+            }
+        }
     }
 
     private void setInitialValue(String key, String value) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -26,6 +27,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Defines {@code pg_catalog} and {@code information_schema} as SQL text, from catalog.properties and the tables. */
 final class SystemCatalog {
@@ -38,14 +40,21 @@ final class SystemCatalog {
     private static final Set<String> TYPES = listNames("cast.");
     private static final Pattern VARIABLE = Pattern.compile("\\{([\\w.]+)}");
     private static final Pattern TEXT_OPERAND = Pattern.compile("[\\s(]*['$]");
+    private static final Pattern CONSTANT_OPERAND =
+            Pattern.compile("[\\s(]*+(?:'(?<text>[^']*+)'|\\$(?<number>[1-9]\\d{0,4}))(?:[\\s)]|::\\s*+\\w++)*+");
     private static final Pattern ARRAY_CONSTRUCTOR = Pattern.compile("[\\s(]*ARRAY\\[([\\w', ]+)][\\s)]*");
     private static final int FIRST_TABLE_OID = 16_384;
 
     private final Map<Integer, TableSchema> tablesByOid = new LinkedHashMap<>();
     private final SessionParameters.Snapshot session;
+    private final List<? extends @Nullable Object> parameterValues;
 
     /** A table's OID is a hash of its name, so that it stays the same between statements and coordinators. */
-    SystemCatalog(List<TableSchema> tables, SessionParameters.Snapshot session) {
+    SystemCatalog(
+            List<TableSchema> tables,
+            SessionParameters.Snapshot session,
+            List<? extends @Nullable Object> parameterValues) {
+        this.parameterValues = parameterValues;
         this.session = session;
         for (TableSchema table :
                 tables.stream().sorted(Comparator.comparing(TableSchema::name)).toList()) {
@@ -96,10 +105,32 @@ final class SystemCatalog {
 
     /** A cast of a name, such as {@code 'sales'::regclass}, gives the OID, and a cast of an OID gives the name. */
     String expandCast(String typeName, String operand) {
+        Matcher constant = CONSTANT_OPERAND.matcher(operand);
+        if (typeName.equals("regclass") && constant.matches() && readConstant(constant) instanceof String name) {
+            checkRelationExists(name);
+        }
         return FUNCTIONS.contains("to_" + typeName)
                         && TEXT_OPERAND.matcher(operand).lookingAt()
                 ? expandFunction("to_" + typeName, List.of(operand))
                 : expandTemplate(getTemplate("cast." + typeName), List.of(operand));
+    }
+
+    private @Nullable Object readConstant(Matcher constant) {
+        String number = constant.group("number");
+        if (number == null) {
+            return constant.group("text");
+        }
+        int index = Integer.parseInt(number) - 1;
+        return index < parameterValues.size() ? parameterValues.get(index) : null;
+    }
+
+    /** The catalog's own relations have no OIDs, but drivers name them in conditions on empty relations. */
+    private void checkRelationExists(String text) {
+        String name = text.replace("\"", "").toLowerCase(Locale.ROOT).replaceFirst("^public[.]", "");
+        if (!name.matches("pg_.*|information_schema[.].*")
+                && tablesByOid.values().stream().noneMatch(table -> table.name().equals(name))) {
+            throw SqlState.UNDEFINED_TABLE.createError("The relation '" + text + "' does not exist");
+        }
     }
 
     private String expandTemplate(String template, List<String> arguments) {

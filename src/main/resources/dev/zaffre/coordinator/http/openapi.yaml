@@ -211,7 +211,11 @@ components:
         parameters:
           type: array
           description: The values of ? or $1. Pass a date or timestamp as a string.
-          items: {$ref: "#/components/schemas/Value"}
+          items:
+            nullable: true
+            description: >-
+              A string, a number, a boolean, null, or an object with a type (REAL, DOUBLE or TIMESTAMP) and a string as its
+              value.
         limit:
           type: integer
           format: int64

@@ -219,6 +219,18 @@ class FlightSqlTest {
     }
 
     @Test
+    void aSecondStreamOfATicketLeavesTheFirstIntact() throws Exception {
+        FlightInfo info = client.execute(LARGE_QUERY);
+        FlightStream stream = openStream(info);
+        assertThat(stream.next()).isTrue();
+        int firstRowCount = stream.getRoot().getRowCount();
+
+        assertFailure(FlightStatusCode.INVALID_ARGUMENT, ErrorCode.INVALID_REQUEST, () -> countRows(openStream(info)));
+
+        assertThat(firstRowCount + countRows(stream)).isEqualTo(SALE_COUNT);
+    }
+
+    @Test
     void aTicketIsReadOnce() throws Exception {
         FlightInfo info = client.execute("SELECT 1");
         assertThat(readRows(info)).containsExactly(List.of(1));

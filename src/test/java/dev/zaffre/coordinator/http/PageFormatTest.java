@@ -115,6 +115,17 @@ class PageFormatTest {
     }
 
     @Test
+    void csvWithOneColumnTellsNullFromAnEmptyString() {
+        List<Type> types = List.of(Type.VARCHAR);
+        List<List<Object>> rows = List.of(Arrays.asList((Object) null), List.of(""));
+        String queryId = submitBatches(types, List.of(harness.createBatch(types, rows)));
+
+        assertThat(api.fetchAs("text/csv", queryId, 0, 2).response().body())
+                .asString(UTF_8)
+                .isEqualTo("c0\r\n\r\n\"\"\r\n");
+    }
+
+    @Test
     void csvQuotesOnlyWhatItMustAndHasOneHeader() {
         List<Type> types = List.of(Type.VARCHAR, Type.VARBINARY);
         List<List<Object>> rows = List.of(

@@ -8,12 +8,16 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.bench.data.DatasetGenerator;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.data.Shard;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.TestCluster;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -55,6 +59,7 @@ class PostgresClientsTest {
     @BeforeAll
     static void startCluster(@TempDir Path dataDirectory, @TempDir Path stateDirectory) throws IOException {
         new DatasetGenerator(new DatasetSpec(5, SALE_COUNT, 1_000, 1_000), Shard.WHOLE).generate(dataDirectory, 2);
+        DuckDb.writeParquet(dataDirectory.resolve("notes/0.parquet"), "SELECT 'abcdefghi' || chr(0) || 'j' AS body");
         cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of());
         url = cluster.getNode(TestCluster.COORDINATOR).getHttpUrl().replace("http:", "postgresql:")
                 + "/zaffre?user=ann";
@@ -200,6 +205,7 @@ class PostgresClientsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             SELECT FROM WHERE                    | 42601
             SELECT version(), a :: ::            | 42601
+            SELECT 1 FROM pg_class WHERE oid = 'missing'::regclass | 42P01
             SELECT * FROM missing                | 42P01
             SELECT 1 / (quantity * 0) FROM sales | 22012
             DELETE FROM sales                    | 0A000
@@ -249,6 +255,53 @@ class PostgresClientsTest {
         connection.abort(Runnable::run);
         execution.join();
         waitForOpenQueries(0);
+    }
+
+    @Test
+    void aDisconnectionIsNoticedBehindQueuedMessages() throws IOException {
+        URI uri = URI.create(url);
+        try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+            DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+            writeMessage(output, "", "\0\3\0\0user\0ann\0");
+            writeMessage(output, "Q", "SELECT max(md5(repeat(n::text, 50))) FROM generate_series(1, 1000000000) s(n)");
+            waitForOpenQueries(1);
+            writeMessage(output, "Q", "-".repeat(300_000));
+            // Unread input would turn the close into a reset, which can discard the last message.
+            socket.getInputStream().skipNBytes(socket.getInputStream().available());
+        }
+        waitForOpenQueries(0);
+    }
+
+    @Test
+    void aTextWithNulIsWholeOrRefused() throws Exception {
+        try (var statement = connection.prepareStatement("SELECT body FROM notes")) {
+            assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("abcdefghi\0j");
+        }
+        assertThat(runPsql("SELECT body FROM notes")).contains("ERROR", "0x00");
+    }
+
+    @Test
+    void anArrayElementKeepsUnicodeWhitespace() throws SQLException {
+        try (var statement = connection.prepareStatement("SELECT 'a' || chr(12288) = ANY(?)")) {
+            statement.setObject(1, "{ a" + (char) 12_288 + " }", Types.OTHER);
+            assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("t");
+        }
+    }
+
+    @Test
+    void aStartupOptionIsAppliedOrRefused() throws SQLException {
+        connection.close();
+        connection =
+                DriverManager.getConnection("jdbc:" + url + "&options=--statement-timeout=9min%20-c%20app.tenant=1");
+        assertThat(runSql("SHOW statement_timeout")).containsExactly("9min");
+        assertThatThrownBy(() -> DriverManager.getConnection("jdbc:" + url + "&options=statement_timeout=9s")
+                        .close())
+                .hasMessageContaining("expected -c name=value");
+    }
+
+    @Test
+    void anyAggregateOfAnEmptyCatalogRelationHasARow() throws SQLException {
+        assertThat(runSql("SELECT every(indisunique) FROM pg_index")).containsExactly("null");
     }
 
     @Test
@@ -336,6 +389,12 @@ class PostgresClientsTest {
                         runSql(
                                 "SELECT column_name FROM information_schema.columns WHERE table_name = 'store' ORDER BY ordinal_position"))
                 .isEqualTo(runSql("DESCRIBE store"));
+    }
+
+    private static void writeMessage(DataOutputStream output, String type, String text) throws IOException {
+        output.writeBytes(type);
+        output.writeInt(Integer.BYTES + text.length() + 1);
+        output.write((text + "\0").getBytes(UTF_8));
     }
 
     private void assertFailure(String sql, String expectedState) {

@@ -70,8 +70,8 @@ class PostgresFuzzTest {
 
     @Test
     void statementsAreParsedAndRewrittenOrRefused() throws Exception {
-        SystemCatalog catalog =
-                new SystemCatalog(List.of(), new SessionParameters(User.ANONYMOUS, Map.of()).createSnapshot());
+        SystemCatalog catalog = new SystemCatalog(
+                List.of(), new SessionParameters(User.ANONYMOUS, Map.of()).createSnapshot(), List.of());
         FUZZER.assertSurvives(toBytes("""
                 BEGIN READ ONLY; SET a TO 1, b; SHOW TIME ZONE; FETCH 3 IN c; COPY (SELECT $1::timestamptz) TO STDOUT (FORMAT csv, HEADER);
                 DECLARE c CURSOR FOR SELECT version(), c.oid::pg_catalog.regclass, (current_schemas(true))[1], (SELECT a FROM pg_index)

@@ -64,7 +64,8 @@ class ValueFormatTest {
             Vector column = builder.build();
             Buffer buffer = memory.allocate(RowEncoder.getMaxEncodedSize(new Batch(1, List.of(column))));
             for (Formats formats : List.of(Formats.TEXT, Formats.BINARY)) {
-                long endAddress = new DataRowEncoder(formats, 1).encodeRow(new Vector[] {column}, 0, buffer.address());
+                long endAddress = new DataRowEncoder(formats, 1, /* allowsNul= */ true)
+                        .encodeRow(new Vector[] {column}, 0, buffer.address());
                 ByteBuffer field = buffer.slice(0, endAddress - buffer.address())
                         .asByteBuffer()
                         .order(ByteOrder.BIG_ENDIAN)
