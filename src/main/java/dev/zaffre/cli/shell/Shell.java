@@ -44,7 +44,7 @@ public final class Shell {
         isCancelled = false;
         StatementSplitter splitter = new StatementSplitter();
         String text;
-        while (!hasExited && !(text = readTerminatedLine(input)).isEmpty()) {
+        while (!hasExited && (text = readTerminatedLine(input)) != null) {
             String content = CharMatcher.anyOf("\r\n").trimTrailingFrom(text);
             String line = splitter.isWithinQuotes() ? content : StatementSplitter.stripByteOrderMark(content);
             boolean isCommand = !splitter.hasPartialStatement() && isCommand(line);
@@ -100,8 +100,8 @@ public final class Shell {
         return !splitter.hasPartialStatement();
     }
 
-    /** Returns the next line with its LF, CR or CRLF, or an empty string at the end of {@code input}. */
-    private static String readTerminatedLine(BufferedReader input) throws IOException {
+    /** Returns the next line with its LF, CR or CRLF, or null at the end of {@code input}. */
+    private static @Nullable String readTerminatedLine(BufferedReader input) throws IOException {
         StringBuilder line = new StringBuilder();
         int character = 0;
         while (character != '\n' && character != '\r' && (character = input.read()) >= 0) {
@@ -115,7 +115,7 @@ public final class Shell {
                 input.reset();
             }
         }
-        return line.toString();
+        return line.isEmpty() ? null : line.toString();
     }
 
     private static Pattern compileCommand(String regex) {
