@@ -1,6 +1,8 @@
 package dev.zaffre.storage.parquet;
 
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
 import dev.zaffre.memory.NativeMemory;
@@ -81,9 +83,13 @@ final class WordReaders {
 
     /** Returns a reader of indexes into {@code entries}, each of which has {@code wordCount} words. */
     WordReader createDictionaryReader(Slice data, Buffer entries, int wordCount) {
+        // The decoder reads whole groups of eight indexes, but fastparquet does not pad the last one.
+        Slice padded = Slices.allocate(data.length() - 1 + data.getUnsignedByte(0));
+        padded.fill((byte) -1);
+        padded.setBytes(0, data, 1, data.length() - 1);
         return new Reader<>(
                 new RleBitPackingHybridDecoder(data.getByte(0), VECTORIZED),
-                data.slice(1, data.length() - 1),
+                padded,
                 (_, count) -> getIntBuffer(count),
                 (indexes, words, count) -> {
                     if (wordCount == 1) {
@@ -213,6 +219,17 @@ final class WordReaders {
     }
 
     private void convertDecimals(Slice bytes, int[] offsets, long[] words, int count) {
+        int valueSize = Long.BYTES * column.type().getLayout().getWordCount();
+        for (int index = 0; index < count; index++) {
+            int firstReadOffset = offsets[index + 1] - valueSize;
+            for (int offset = offsets[index]; offset < firstReadOffset; offset++) {
+                if (bytes.getByte(offset) != bytes.getByte(firstReadOffset) >> 7) {
+                    throw new ZaffreException(
+                            ErrorCode.DATA_CORRUPT,
+                            "column " + column.name() + " has a value that is not a valid " + column.type());
+                }
+            }
+        }
         if (column.type().getLayout() == Layout.LONG) {
             for (int index = 0; index < count; index++) {
                 words[index] = readBigEndian(bytes, offsets[index], offsets[index + 1]);
