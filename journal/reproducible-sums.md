@@ -11,7 +11,8 @@ bits, which makes a difference rare but not impossible, and a variance amplifies
 query add with 106 bits; the copies of one window also have one order. An exact accumulator for the whole range would need over 260
 bytes for each group.
 
-**Cost.** Such a sum takes 72 bytes for each group instead of 9; the time is not measured. A query with one branch keeps the plain sum,
+**Cost.** Such a sum takes 72 bytes for each group instead of 9. Two queries that each sum 4M rows twice took about twice as long: 0.28 s for
+0.15 s, and with 100,000 groups 1.7 s for 0.74 s (one cluster of each build, on three shared cores). A query with one branch keeps the plain sum,
 so its last digits may still differ between executions. Plans have new functions, which need upgraded workers.
 
 **Tests.** `BinnedSumTest`, and the comparisons of sums in `ExpectedValueTest.statementReturnsTrue`.

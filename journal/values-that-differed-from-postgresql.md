@@ -26,7 +26,8 @@ An independent test of the SQL layer compared queries with PostgreSQL 15.
 
 **Rejected.** A `DECIMAL` type for `EXTRACT` would have made it a string in JSON. Wrapping every `USING` column in a function would have
 kept it from matching `GROUP BY a.k` even where both types are equal. Finding a literal's text by its position failed for `(7.)`, because
-parentheses extend the position.
+parentheses extend the position. The first form of the derived table for Calcite's grammar also applied to `((SELECT k ...) ORDER BY v)` as a
+scalar subquery, where it hid `v`.
 
 **Cost.** A correlated subquery with `random()` is evaluated for each outer row instead of each distinct value. A query whose `USING`
 columns need a cast is bound twice. Not measured. A query that relied on a truncating division of `EXTRACT` needs a cast.

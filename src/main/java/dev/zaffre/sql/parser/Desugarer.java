@@ -91,13 +91,17 @@ final class Desugarer {
         }
     }
 
-    /** Calcite accepts the clause at {@code clauseIndex} in parentheses only if their query does not start with another pair. */
+    /** Calcite refuses the clause at {@code clauseIndex} in a derived table or WITH query that starts with a query in parentheses. */
     private void rewriteOrderedQuery(int clauseIndex) {
         int start = findPrevious(clauseIndex - 1, "(");
-        if (start >= 0
-                && get(start + 1).is("(")
-                && get(findPartner(start + 1, 1) + 1)
-                        .isAnyOf("union", "intersect", "except", "order", "limit", "offset", "fetch")) {
+        if (start < 0 || !get(start + 1).is("(")) {
+            return;
+        }
+        int nextIndex = findPartner(start + 1, 1) + 1;
+        // Elsewhere, the clause may directly follow a query and read the columns of its FROM, which the rewrite would
+        // hide.
+        boolean isTable = isItemOfFrom(start) || get(start - 1).is("as");
+        if (get(nextIndex).isAnyOf("union", "intersect", "except") || (isTable && nextIndex == clauseIndex)) {
             replace(start + 1, 0, "select * from");
         }
     }
