@@ -9,6 +9,7 @@ The protocol described the type that Flight SQL suggests, in which `DOUBLE` stan
 Without a Describe message, only a value that needs a type gets one. asyncpg then sends a `float` as a `numeric` of about 50
 digits, which used to become a `DOUBLE` too; `LongNumerics` rounds it so that comparisons keep their outcome.
 
+At first, `extract(...) * $1` and `to_timestamp($1)` were described as integers, as the binder treats them, and asyncpg truncated 1.5.
 Choosing among the references to one `$n` by their order in the text failed: the parser merges them, so that `GROUP BY` can match.
 The type that loses no digits is chosen instead. Such a long `numeric` costs one more planning (not measured).
 `ParameterDifferentialTest` compares types and rows with PostgreSQL.

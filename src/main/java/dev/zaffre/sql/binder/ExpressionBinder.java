@@ -213,7 +213,9 @@ final class ExpressionBinder {
         List<Expression> values =
                 comparesDurations ? operands.stream().map(this::bindDuration).toList() : bindOperands(name, operands);
         suggestParameterTypes(operands, index -> new ParameterTypes(context.columns).deriveType(name, values, index));
-        if (!context.source.parameters().isEmpty() && ParameterTypes.isIntegerDivision(name, values)) {
+        if (!context.source.parameters().isEmpty()
+                && ParameterTypes.isIntegerDivision(name, values)
+                && !hasExtractedField(operands)) {
             suggestParameterTypes(
                     ParameterTypes.findNumericTerms(call).toList(), _ -> Optional.of(ParameterTypes.DIVIDED_NUMBER));
         }
@@ -230,9 +232,12 @@ final class ExpressionBinder {
         };
     }
 
+    private boolean hasExtractedField(List<RexNode> operands) {
+        return operands.stream().anyMatch(operand -> context.extractedFields.contains(operand, fields));
+    }
+
     private Expression bindDivision(List<RexNode> operands, List<Expression> values) {
-        boolean keepsFraction =
-                operands.stream().anyMatch(operand -> context.extractedFields.contains(operand, fields));
+        boolean keepsFraction = hasExtractedField(operands);
         return Operators.bind(
                 "/",
                 values.stream()
@@ -247,6 +252,9 @@ final class ExpressionBinder {
                 isCase || name.equals("coalesce") ? bindBranches(isCase, operands) : bindAll(operands);
         if (values.stream().anyMatch(ParameterContexts::isUnresolved)) {
             TimeZones.recordInstantParameters(name, operands, values);
+            if (ParameterTypes.unifiesOperands(name) && hasExtractedField(operands)) {
+                values.forEach(value -> ParameterContexts.recordCoercion(value, Type.decimal(1, 0)));
+            }
         }
         return values;
     }

@@ -48,6 +48,10 @@ record ParameterTypes(ColumnRegistry columns) {
         return target.isExactNumeric() && fitsDouble(target) ? EXACT_NUMBER : new ParameterType(target);
     }
 
+    static boolean unifiesOperands(String name) {
+        return isComparison(name) || COMPUTING_NAMES.contains(name);
+    }
+
     /** Returns whether the call {@code name} truncates if its untyped operands are integers. */
     static boolean isIntegerDivision(String name, List<Expression> operands) {
         return name.equals("/")
@@ -82,7 +86,7 @@ record ParameterTypes(ColumnRegistry columns) {
         if (name.equals("substring") && index > 0) {
             return Optional.of(EXACT_NUMBER);
         }
-        return isComparison(name) || COMPUTING_NAMES.contains(name)
+        return unifiesOperands(name)
                 ? deriveOperandType(name, operands)
                         .map(type -> new ParameterType(
                                 type.type(), type.conversion(), isDateOrInteger(name, operands, index)))

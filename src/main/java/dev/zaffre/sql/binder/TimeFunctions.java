@@ -15,6 +15,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.ParameterContexts;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
@@ -120,6 +121,7 @@ final class TimeFunctions {
     }
 
     static Expression bindEpochSeconds(Expression seconds) {
+        ParameterContexts.recordCoercion(seconds, Type.DOUBLE);
         Expression microseconds = cast(Operators.bind("*", List.of(seconds, toLiteral(1_000_000))), BIGINT);
         Expression timestamp = call(ScalarFunction.ADD_MICROSECONDS, Type.TIMESTAMP, EPOCH, microseconds);
         if (!Types.isApproximate(seconds.type())) {

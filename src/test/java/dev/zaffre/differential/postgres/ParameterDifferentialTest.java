@@ -90,6 +90,8 @@ class ParameterDifferentialTest {
                 arguments("SELECT sum(amount * ?) FROM sample", List.of("1.1")),
                 arguments("SELECT round(sum(large_id * ?)) FROM sample", List.of(LONG_TENTH)),
                 arguments("SELECT count(*) FROM sample WHERE amount < ?", List.of(LONG_TENTH, "0.105")),
+                arguments("SELECT max(extract(hour FROM sold_at) * ?) FROM sample", List.of("1.5")),
+                arguments("SELECT extract(epoch FROM to_timestamp(?))", List.of("1.5")),
                 arguments("SELECT round(?, 1)", List.of("1.25")),
                 arguments(
                         "SELECT id FROM sample GROUP BY id HAVING max(large_id) > ? ORDER BY 1",
