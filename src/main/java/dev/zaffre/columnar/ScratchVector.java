@@ -38,6 +38,10 @@ public final class ScratchVector {
         return new Batch(count, columns);
     }
 
+    public MemoryContext getMemory() {
+        return memory;
+    }
+
     public Type getType() {
         return type;
     }

@@ -56,6 +56,9 @@ final class PipelineStage {
         beginCall();
         Batch batch = operator.getOutput();
         endCall();
+        if (sizer != null && batch != null) {
+            sizer.setOutputColumnCount(batch.columns().size());
+        }
         return batch;
     }
 

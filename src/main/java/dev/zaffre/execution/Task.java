@@ -1,6 +1,7 @@
 package dev.zaffre.execution;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Cancellation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -104,13 +105,16 @@ public final class Task {
             state = State.RUNNING;
         }
         try {
-            CompletableFuture<?> blocker = cancelled ? null : advanceWhile(mayContinue);
+            CompletableFuture<?> blocker = cancelled
+                    ? null
+                    : Cancellation.<@Nullable CompletableFuture<?>>runCancellable(
+                            () -> cancelled, () -> advanceWhile(mayContinue));
             if (!cancelled && !pipeline.isFinished()) {
                 return suspend(blocker);
             }
             end(null);
         } catch (RuntimeException | Error e) {
-            end(e);
+            end(cancelled ? null : e);
         }
         return false;
     }

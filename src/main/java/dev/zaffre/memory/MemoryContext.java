@@ -40,6 +40,12 @@ public final class MemoryContext implements AutoCloseable {
     private long externalBytes;
 
     @GuardedBy("this")
+    private long heapBytes;
+
+    /** The heap of the top-level context and all its descendants. */
+    private final AtomicLong rootHeapBytes;
+
+    @GuardedBy("this")
     private long totalAllocatedBytes;
 
     @GuardedBy("this")
@@ -49,6 +55,7 @@ public final class MemoryContext implements AutoCloseable {
         this.pool = pool;
         this.parent = parent;
         this.query = query;
+        rootHeapBytes = parent == null ? new AtomicLong() : parent.rootHeapBytes;
     }
 
     public synchronized MemoryContext createChild() {
@@ -123,6 +130,14 @@ public final class MemoryContext implements AutoCloseable {
         }
     }
 
+    /** Accounts Java heap that is retained until this context closes. It throws like {@link #allocate}. */
+    public synchronized void reserveHeap(long byteCount) {
+        checkOpen();
+        OperatorHeap.reserveBytes(byteCount, rootHeapBytes.get() + byteCount);
+        rootHeapBytes.addAndGet(byteCount);
+        heapBytes += byteCount;
+    }
+
     /** Returns whether the state in this context may grow by {@code byteCount}, or must spill or flush first. */
     public boolean canGrow(long byteCount) {
         if (usedBytes.get() + byteCount <= GUARANTEED_BYTES) {
@@ -160,6 +175,8 @@ public final class MemoryContext implements AutoCloseable {
             closed = true;
             openChildren = List.copyOf(children);
             account(-externalBytes);
+            OperatorHeap.releaseBytes(heapBytes);
+            rootHeapBytes.addAndGet(-heapBytes);
             blockSizesByAddress.forEach((address, blockSize) -> {
                 account(-blockSize);
                 pool.freeBlock(address, blockSize);

@@ -5,6 +5,7 @@ import static dev.zaffre.sql.parser.QueryParser.SCHEMA_NAME;
 import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntax;
 import dev.zaffre.coordinator.arrow.ArrowSchemas;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.plan.TableSchema;
@@ -180,6 +181,6 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
                     });
             isEscaped = !isEscaped && codePoint == '\\';
         }
-        return Pattern.compile(expression.toString(), Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+        return new PatternSyntax("(?is)" + expression).compilePattern();
     }
 }

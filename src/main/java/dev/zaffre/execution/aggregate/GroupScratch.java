@@ -18,6 +18,8 @@ final class GroupScratch {
     final int[] missedRows;
     final int[] newRows;
     final int[] foundRows;
+    final int[] nonNullRows;
+    final long[] nonNullGroups;
 
     private long[][] words = {};
 
@@ -31,6 +33,8 @@ final class GroupScratch {
         missedRows = new int[batchSize];
         newRows = new int[batchSize];
         foundRows = new int[batchSize];
+        nonNullRows = new int[batchSize];
+        nonNullGroups = new long[batchSize];
     }
 
     /** Returns at least {@code wordCount} arrays for the words of a {@link PackedFormat}. */

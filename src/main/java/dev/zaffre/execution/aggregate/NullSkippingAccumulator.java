@@ -10,12 +10,13 @@ import dev.zaffre.memory.MemoryContext;
 
 /** An accumulator that ignores NULL inputs. It removes them first, so that the kernels need not check for them. */
 abstract class NullSkippingAccumulator implements Accumulator {
+    private static final int HEAP_BYTES = 400;
+
     private final int argumentIndex;
     private final ScratchVector selectedValues;
-    private int[] selectedRows = new int[0];
-    private long[] selectedGroups = new long[0];
 
     NullSkippingAccumulator(int argumentIndex, Type argumentType, MemoryContext memory) {
+        memory.reserveHeap(HEAP_BYTES);
         this.argumentIndex = argumentIndex;
         selectedValues = new ScratchVector(argumentType, memory);
     }
@@ -31,10 +32,9 @@ abstract class NullSkippingAccumulator implements Accumulator {
             addValues(argument, batch.rowCount(), groups, stringPages);
             return;
         }
-        if (selectedRows.length < batch.rowCount()) {
-            selectedRows = new int[groups.length];
-            selectedGroups = new long[groups.length];
-        }
+        GroupScratch scratch = GroupScratch.getForThread(batch.rowCount());
+        int[] selectedRows = scratch.nonNullRows;
+        long[] selectedGroups = scratch.nonNullGroups;
         int count = selectRows(nulls, batch.rowCount(), groups, selectedRows, selectedGroups);
         Vector values = new Vector(argument.type(), argument.values(), null, argument.dictionary());
         addValues(selectedValues.gather(values, selectedRows, count), count, selectedGroups, stringPages);

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import java.util.List;
 
 /** CASE. Each condition sees the rows that no earlier one has taken, and each result only its own rows. */
@@ -12,20 +13,22 @@ final class CaseEvaluator implements Evaluator {
     private final List<SubsetEvaluator> arguments;
 
     private final ScatteredVector result;
+    private final MemoryContext memory;
     private int[] remainingRows = new int[0];
     private int[] takenRows = new int[0];
 
     CaseEvaluator(List<SubsetEvaluator> arguments, ScratchVector scratch) {
         this.arguments = arguments;
         this.result = new ScatteredVector(scratch);
+        memory = scratch.getMemory();
     }
 
     @Override
     public Vector evaluate(Batch batch) {
         int remainingCount = batch.rowCount();
         result.reset(remainingCount);
-        remainingRows = RowIndexes.listAll(remainingRows, remainingCount);
-        takenRows = RowIndexes.ensureCapacity(takenRows, remainingCount);
+        remainingRows = RowIndexes.listAll(remainingRows, remainingCount, memory);
+        takenRows = RowIndexes.ensureCapacity(takenRows, remainingCount, memory);
         for (int index = 0; index + 1 < arguments.size() && remainingCount > 0; index += 2) {
             Vector flags = arguments.get(index).evaluate(batch, remainingRows, remainingCount);
             int takenCount = moveTrueRows(flags, remainingRows, remainingCount, takenRows);

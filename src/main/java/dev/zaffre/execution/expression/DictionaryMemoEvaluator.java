@@ -54,7 +54,7 @@ final class DictionaryMemoEvaluator implements Evaluator {
         }
         prepareKeys(columnDictionary);
         int rowCount = batch.rowCount();
-        resultIndexes = RowIndexes.ensureCapacity(resultIndexes, rowCount);
+        resultIndexes = RowIndexes.ensureCapacity(resultIndexes, rowCount, memory);
         if (!tryFindResults(column, rowCount, resultNumbers, resultIndexes)) {
             int newCount = numberNewKeys(column, rowCount);
             Vector newResults = expression.evaluate(batch, newRows, newCount);
@@ -94,7 +94,7 @@ final class DictionaryMemoEvaluator implements Evaluator {
 
     /** Completes {@code resultIndexes}, lists the first row of each unknown key, and returns their number. */
     private int numberNewKeys(Vector column, int rowCount) {
-        newRows = RowIndexes.ensureCapacity(newRows, rowCount);
+        newRows = RowIndexes.ensureCapacity(newRows, rowCount, memory);
         int newCount = 0;
         for (int row = 0; row < rowCount; row++) {
             long key = getKey(column.values(), column.nulls(), row);

@@ -3,6 +3,7 @@ package dev.zaffre.execution.expression;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.List;
 
@@ -11,7 +12,28 @@ public final class ExpressionCost {
     /** This many calls on fixed-width values are within both bounds. */
     private static final int MAX_CALL_COUNT = 32;
 
+    /** An evaluator with its scratch vector, and the bookkeeping of its buffers. */
+    private static final int HEAP_BYTES_PER_EVALUATOR = 400;
+
+    private static final int HEAP_BYTES_PER_LIST_MEMBER = 48;
+
     private ExpressionCost() {}
+
+    /** Returns the Java heap that the evaluators of {@code expressions} retain, without their arrays of rows. */
+    static long estimateHeapBytes(List<Expression> expressions) {
+        long byteCount = 0;
+        for (Expression expression : expressions) {
+            byteCount += expression instanceof ColumnReference ? 0 : HEAP_BYTES_PER_EVALUATOR;
+            if (expression instanceof Call call) {
+                List<Expression> arguments = call.arguments();
+                byteCount += call.function() == ScalarFunction.IN
+                        ? estimateHeapBytes(arguments.subList(0, 1))
+                                + (long) HEAP_BYTES_PER_LIST_MEMBER * arguments.size()
+                        : estimateHeapBytes(arguments);
+            }
+        }
+        return byteCount;
+    }
 
     public static boolean isUnbounded(List<Expression> expressions) {
         return sumCosts(expressions) > MAX_CALL_COUNT;

@@ -36,7 +36,7 @@ final class ExtremumEvaluator implements Evaluator {
     public Vector evaluate(Batch batch) {
         int rowCount = batch.rowCount();
         result.reset(rowCount);
-        rows = RowIndexes.listAll(rows, rowCount);
+        rows = RowIndexes.listAll(rows, rowCount, improvementFlags.getMemory());
         result.scatter(arguments.getFirst().evaluate(batch), rows, rowCount);
         for (Evaluator argument : arguments.subList(1, arguments.size())) {
             Vector candidates = argument.evaluate(batch);

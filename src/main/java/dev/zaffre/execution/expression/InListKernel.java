@@ -58,8 +58,9 @@ final class InListKernel implements Kernel {
             return;
         }
         if (hashes.length < rowCount) {
-            hashes = new long[Math.max(rowCount, 2 * hashes.length)];
-            candidateRows = new int[hashes.length];
+            candidateRows = RowIndexes.ensureCapacity(candidateRows, rowCount, memory);
+            memory.reserveHeap((long) Long.BYTES * (candidateRows.length - hashes.length));
+            hashes = new long[candidateRows.length];
         }
         Arrays.fill(hashes, 0, rowCount, 0);
         Hashing.combineColumn(operand, rowCount, hashes);

@@ -28,7 +28,7 @@ final class LogicEvaluator implements Evaluator {
         int count = batch.rowCount();
         Buffer values = scratch.prepareValues(count);
         Buffer nulls = null;
-        undecidedRows = RowIndexes.listAll(undecidedRows, count);
+        undecidedRows = RowIndexes.listAll(undecidedRows, count, scratch.getMemory());
         for (int index = 0; index < arguments.size() && count > 0; index++) {
             Vector argument = arguments.get(index).evaluate(batch, undecidedRows, count);
             if (nulls == null && argument.nulls() != null) {

@@ -15,9 +15,12 @@ import java.util.List;
  */
 public final class Predicate {
     private final List<Selector> selectors = new ArrayList<>();
+    private final MemoryContext memory;
     private int[] rows = new int[0];
 
     public Predicate(Expression condition, MemoryContext memory) {
+        this.memory = memory;
+        memory.reserveHeap(ExpressionCost.estimateHeapBytes(List.of(condition)));
         EvaluatorFactory factory = new EvaluatorFactory(memory);
         for (Expression conjunct : Expressions.splitConjuncts(condition)) {
             LongRange range = LongRange.fromComparison(conjunct);
@@ -32,7 +35,7 @@ public final class Predicate {
     /** Returns the number of selected rows, whose ascending indexes are then at the start of {@link #getRows}. */
     public int select(Batch batch) {
         int count = batch.rowCount();
-        rows = RowIndexes.ensureCapacity(rows, count);
+        rows = RowIndexes.ensureCapacity(rows, count, memory);
         for (int index = 0; index < selectors.size() && count > 0; index++) {
             count = selectors.get(index).select(batch, rows, count);
         }

@@ -12,6 +12,7 @@ final class Projection {
     private final List<Evaluator> evaluators;
 
     Projection(List<Expression> expressions, OperatorContext context) {
+        context.getMemory().reserveHeap(ExpressionCost.estimateHeapBytes(expressions));
         EvaluatorFactory factory = new EvaluatorFactory(context.getMemory());
         evaluators = expressions.stream()
                 .map(expression -> factory.createOutputEvaluator(

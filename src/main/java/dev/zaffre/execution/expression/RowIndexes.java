@@ -2,6 +2,7 @@ package dev.zaffre.execution.expression;
 
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import org.jspecify.annotations.Nullable;
 
 /** Branch-free kernels on arrays of ascending row indexes. */
@@ -9,13 +10,18 @@ final class RowIndexes {
     private RowIndexes() {}
 
     /** Returns {@code rows} if it holds {@code count} indexes, or else a new array. */
-    static int[] ensureCapacity(int[] rows, int count) {
-        return rows.length >= count ? rows : new int[Math.max(count, 2 * rows.length)];
+    static int[] ensureCapacity(int[] rows, int count, MemoryContext memory) {
+        if (rows.length >= count) {
+            return rows;
+        }
+        int capacity = Math.max(count, 2 * rows.length);
+        memory.reserveHeap((long) Integer.BYTES * (capacity - rows.length));
+        return new int[capacity];
     }
 
     /** Returns the indexes below {@code count}, in {@code reusedRows} if it is long enough. */
-    static int[] listAll(int[] reusedRows, int count) {
-        int[] rows = ensureCapacity(reusedRows, count);
+    static int[] listAll(int[] reusedRows, int count, MemoryContext memory) {
+        int[] rows = ensureCapacity(reusedRows, count, memory);
         fillAscending(rows, count);
         return rows;
     }

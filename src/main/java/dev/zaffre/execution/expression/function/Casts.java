@@ -24,9 +24,10 @@ final class Casts {
         Type target = call.type();
         boolean isSourceExact = source.isExactNumeric() || (source.kind() == Kind.BOOLEAN && target.isInteger());
         if (source.kind() == Kind.VARCHAR) {
-            return new ParseKernel(target);
+            return new HeapCopyingKernel(new ParseKernel(target));
         } else if (target.kind() == Kind.VARCHAR) {
-            return invocation -> formatValues(invocation, source);
+            Kernel kernel = invocation -> formatValues(invocation, source);
+            return source.kind() == Kind.VARBINARY ? new HeapCopyingKernel(kernel) : kernel;
         } else if (isSourceExact && target.isExactNumeric()) {
             return new ExactUnaryKernel(call);
         } else if (isSourceExact && target.getLayout() == Layout.DOUBLE) {

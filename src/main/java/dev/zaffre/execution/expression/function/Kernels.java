@@ -30,17 +30,17 @@ public final class Kernels {
             case POWER, SQRT, CBRT, EXP, LN, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN, LOGARITHM, ATAN2 ->
                 new FloatingKernel(call);
             case LIKE -> new LikeKernel(call, memory);
-            case REGEXP_LIKE -> new RegexKernel(getLiteralText(call, 1));
-            case REGEXP_EXTRACT -> new RegexExtractKernel(call);
+            case REGEXP_LIKE -> new HeapCopyingKernel(new RegexKernel(getLiteralText(call, 1), memory));
+            case REGEXP_EXTRACT -> new HeapCopyingKernel(new RegexExtractKernel(call, memory));
             case MD5 -> new Md5Kernel();
             case TO_LOCAL_TIME, FROM_LOCAL_TIME ->
                 new TimeZoneKernel(
                         call.function(), ZoneId.of(getLiteralText(call, 1)).getRules());
-            case REGEXP_REPLACE -> new RegexReplaceKernel(call);
+            case REGEXP_REPLACE -> new HeapCopyingKernel(new RegexReplaceKernel(call, memory));
             case LENGTH, OCTET_LENGTH, POSITION, STARTS_WITH, ENDS_WITH, ASCII -> new StringMeasureKernel(call);
             case SUBSTRING, LEFT, RIGHT, LEFT_TRIM, RIGHT_TRIM, SPLIT_PART -> new StringSliceKernel(call);
             case CONCAT, LEFT_PAD, RIGHT_PAD, REPLACE, REPEAT, REVERSE, CHR -> new StringBuildKernel(call.function());
-            case UPPER, LOWER, INITCAP -> new LetterCaseKernel(call.function());
+            case UPPER, LOWER, INITCAP -> new HeapCopyingKernel(new LetterCaseKernel(call.function()));
             case EXTRACT, DATE_TRUNC -> new TimeFieldKernel(call);
             case ADD_MONTHS, ADD_DAYS, ADD_MICROSECONDS, TIME_DIFFERENCE ->
                 new TimeArithmeticKernel(call.function(), firstType);

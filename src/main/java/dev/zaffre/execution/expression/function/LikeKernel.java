@@ -7,6 +7,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** LIKE. A pattern that is not a literal is compiled again whenever it differs from the previous row's. */
 final class LikeKernel implements Kernel {
     private static final int NO_ESCAPE = -1;
+    private static final long HEAP_BYTES_PER_WILDCARD = 80;
+    private static final long HEAP_BYTES_PER_BYTE = 6;
 
     private final boolean hasConstantPattern;
     private final int escape;
+    private final MemoryContext memory;
     private final ByteArena patternBytes;
     private @Nullable LikePattern pattern;
     private long textAddress;
     private int textLength;
+    private long reservedHeapBytes;
 
     LikeKernel(Call call, MemoryContext memory) {
         hasConstantPattern = call.arguments().get(1) instanceof Literal;
@@ -30,6 +35,7 @@ final class LikeKernel implements Kernel {
                     ErrorCode.INVALID_VALUE, "The LIKE escape '" + escapeText + "' is longer than one character");
         }
         escape = escapeText.isEmpty() ? NO_ESCAPE : escapeText.codePointAt(0);
+        this.memory = memory;
         patternBytes = new ByteArena(memory);
     }
 
@@ -73,6 +79,19 @@ final class LikeKernel implements Kernel {
         textLength = patterns.getStringLength(row);
         textAddress = patternBytes.allocate(textLength);
         Strings.copy(patterns.getStringAddress(row), textAddress, textLength);
+        reserveHeap();
         return new LikePattern(Utf8.decode(patterns, row), escape, patternBytes);
+    }
+
+    private void reserveHeap() {
+        long byteCount = 0;
+        for (int index = 0; index < textLength; index++) {
+            byte character = NativeMemory.getByte(textAddress + index);
+            byteCount += character == '%' || character == '_' ? HEAP_BYTES_PER_WILDCARD : HEAP_BYTES_PER_BYTE;
+        }
+        if (byteCount > reservedHeapBytes) {
+            memory.reserveHeap(byteCount - reservedHeapBytes);
+            reservedHeapBytes = byteCount;
+        }
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
@@ -19,6 +20,8 @@ import java.util.PrimitiveIterator;
  * prefix, the last a suffix, and each other takes its leftmost match, so a match never backtracks across segments.
  */
 final class LikePattern {
+    private static final int MAX_QUOTED_LENGTH = 200;
+
     /** {@code wildcardCount} arbitrary code points, then {@code length} literal bytes. */
     private record Piece(int wildcardCount, long address, int length) {}
 
@@ -41,7 +44,9 @@ final class LikePattern {
             if (codePoint == escape) {
                 if (!codePoints.hasNext()) {
                     throw new ZaffreException(
-                            ErrorCode.INVALID_VALUE, "The LIKE pattern '" + text + "' ends with its escape character");
+                            ErrorCode.INVALID_VALUE,
+                            "The LIKE pattern '" + UserText.truncateText(text, MAX_QUOTED_LENGTH)
+                                    + "' ends with its escape character");
                 }
                 literal.appendCodePoint(codePoints.nextInt());
             } else if (codePoint == '%') {
@@ -127,6 +132,7 @@ final class LikePattern {
             if (matchEnd != Utf8.NOT_FOUND) {
                 return matchEnd;
             }
+            Utf8.checkLongSearch(start, end);
         }
         return Utf8.NOT_FOUND;
     }

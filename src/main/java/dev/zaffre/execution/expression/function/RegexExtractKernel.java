@@ -3,28 +3,25 @@ package dev.zaffre.execution.expression.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Call;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** REGEXP_EXTRACT. */
 final class RegexExtractKernel implements Kernel {
-    private final Pattern pattern;
+    private final RegexPattern pattern;
 
     private final int groupIndex;
 
-    RegexExtractKernel(Call call) {
-        pattern = RegexKernel.compilePattern(Kernels.getLiteralText(call, 1));
+    RegexExtractKernel(Call call, MemoryContext memory) {
+        pattern = new RegexPattern(Kernels.getLiteralText(call, 1), memory);
         long group = call.arguments().size() > 2
                 ? Long.parseLong(Kernels.getLiteralText(call, 2))
-                : Math.min(1, pattern.groupCount());
-        if (group < 0 || group > pattern.groupCount()) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_VALUE, "The regular expression '" + pattern + "' has no group " + group);
+                : Math.min(1, pattern.getGroupCount());
+        if (group < 0 || group > pattern.getGroupCount()) {
+            throw pattern.createError("it has no group " + group);
         }
         groupIndex = (int) group;
     }
@@ -45,7 +42,7 @@ final class RegexExtractKernel implements Kernel {
     }
 
     private @Nullable String findMatch(String text) {
-        Matcher matcher = pattern.matcher(text);
-        return matcher.find() ? matcher.group(groupIndex) : null;
+        Matcher matcher = pattern.createMatcher(text);
+        return pattern.findMatch(matcher, 0) ? matcher.group(groupIndex) : null;
     }
 }

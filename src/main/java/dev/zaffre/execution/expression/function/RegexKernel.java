@@ -1,26 +1,14 @@
 package dev.zaffre.execution.expression.function;
 
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import dev.zaffre.columnar.Vector;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
 
 /** REGEXP_LIKE. RE2 matches in linear time, so that no pattern can hold an execution thread by backtracking. */
 final class RegexKernel implements Kernel {
-    private final Pattern pattern;
+    private final RegexPattern pattern;
 
-    RegexKernel(String text) {
-        pattern = compilePattern(text);
-    }
-
-    static Pattern compilePattern(String text) {
-        try {
-            return Pattern.compile(text, Pattern.DOTALL);
-        } catch (PatternSyntaxException e) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_VALUE, "Invalid regular expression '" + text + "': " + e.getDescription(), e);
-        }
+    RegexKernel(String text, MemoryContext memory) {
+        pattern = new RegexPattern(text, memory);
     }
 
     @Override
@@ -29,7 +17,12 @@ final class RegexKernel implements Kernel {
         for (int row = 0; row < invocation.rowCount(); row++) {
             invocation
                     .output()
-                    .setLong(row, pattern.matcher(Utf8.decode(strings, row)).find() ? 1 : 0);
+                    .setLong(
+                            row,
+                            !invocation.isNull(row)
+                                            && pattern.findMatch(pattern.createMatcher(Utf8.decode(strings, row)), 0)
+                                    ? 1
+                                    : 0);
         }
     }
 }

@@ -3,7 +3,7 @@ package dev.zaffre.execution.expression.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.Expression.Call;
 
@@ -11,15 +11,15 @@ import dev.zaffre.plan.Expression.Call;
 final class RegexReplaceKernel implements Kernel {
     private static final long NO_TARGET = 0;
 
-    private final Pattern pattern;
+    private final RegexPattern pattern;
     private final String replacement;
     private final boolean replacesAll;
     private long targetAddress;
     private long resultLength;
 
-    RegexReplaceKernel(Call call) {
+    RegexReplaceKernel(Call call, MemoryContext memory) {
         String flags = Kernels.getLiteralText(call, 3);
-        pattern = RegexKernel.compilePattern((flags.contains("i") ? "(?i)" : "") + Kernels.getLiteralText(call, 1));
+        pattern = new RegexPattern((flags.contains("i") ? "(?i)" : "") + Kernels.getLiteralText(call, 1), memory);
         replacement = Kernels.getLiteralText(call, 2);
         replacesAll = flags.contains("g");
     }
@@ -40,10 +40,10 @@ final class RegexReplaceKernel implements Kernel {
     private void replaceMatches(String input, long address) {
         targetAddress = address;
         resultLength = 0;
-        Matcher matcher = pattern.matcher(input);
+        Matcher matcher = pattern.createMatcher(input);
         int copiedEnd = 0;
         int searchStart = 0;
-        while (matcher.find(searchStart)) {
+        while (pattern.findMatch(matcher, searchStart)) {
             appendText(input, /* start= */ copiedEnd, /* end= */ matcher.start());
             appendReplacement(input, matcher);
             copiedEnd = matcher.end();

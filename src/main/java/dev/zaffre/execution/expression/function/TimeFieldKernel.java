@@ -70,6 +70,7 @@ final class TimeFieldKernel implements Kernel {
         Buffer values = invocation.getArgument(1).values();
         if (invocation.rowCount() >= MIN_CACHED_ROW_COUNT) {
             if (cache.length == 0) {
+                invocation.scratch().getMemory().reserveHeap(2L * Long.BYTES * CACHE_SLOT_COUNT);
                 cache = new long[2 * CACHE_SLOT_COUNT];
                 // No period is in the slot of another.
                 Arrays.setAll(cache, index -> index / 2 + 1);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.nio.ByteOrder;
@@ -24,6 +25,8 @@ final class Utf8 {
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED.withShape(VectorShape.forBitSize(
             Math.min(ByteVector.SPECIES_PREFERRED.vectorBitSize(), Byte.SIZE * Strings.READ_AHEAD)));
 
+    private static final int MAX_UNCHECKED_SEARCH_LENGTH = 8 << 10;
+
     private Utf8() {}
 
     static byte[] getBytes(Vector vector, int row) {
@@ -42,6 +45,13 @@ final class Utf8 {
             }
         }
         return endRow;
+    }
+
+    /** A search may take quadratic time, so a long one calls this after each failed candidate to notice a cancellation. */
+    static void checkLongSearch(long start, long end) {
+        if (end - start > MAX_UNCHECKED_SEARCH_LENGTH) {
+            Cancellation.throwIfCancelled();
+        }
     }
 
     static boolean isAscii(long start, long end) {
@@ -119,6 +129,7 @@ final class Utf8 {
                 if (candidate <= lastStart && Strings.areEqual(candidate, searchAddress, searchLength)) {
                     return candidate;
                 }
+                checkLongSearch(start, end);
             }
         }
         return NOT_FOUND;

@@ -1,0 +1,107 @@
+package dev.zaffre.execution.expression.function;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntax;
+import com.google.re2j.PatternSyntaxException;
+import dev.zaffre.common.Cancellation;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.UserText;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
+
+/** A user's regular expression, whose heap is bounded and accounted, and whose searches can be cancelled. */
+final class RegexPattern {
+    private static final long MAX_HEAP_BYTES = 64 << 20;
+
+    /** An instruction, its node in the syntax tree, and its entries in the matcher's queues. */
+    private static final long BYTES_PER_INSTRUCTION = 160;
+
+    /** The matcher may have a thread at each instruction, with the bounds of every group. */
+    private static final long BYTES_PER_INSTRUCTION_AND_GROUP = 8;
+
+    private static final long BYTES_PER_UNICODE_CLASS = 12 << 10;
+    private static final int MAX_QUOTED_LENGTH = 200;
+
+    /** A search of this many characters times instructions takes milliseconds. */
+    private static final long MAX_UNCHECKED_STEP_COUNT = 1 << 20;
+
+    private final String text;
+    private final Pattern pattern;
+
+    private record CancellableText(String text) implements CharSequence {
+        @Override
+        public char charAt(int index) {
+            if (index % 64 == 0) {
+                Cancellation.throwIfCancelled();
+            }
+            return text.charAt(index);
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.substring(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
+    RegexPattern(String text, MemoryContext memory) {
+        this.text = text;
+        requireSize((double) BYTES_PER_INSTRUCTION * text.length());
+        double classBytes = (double) BYTES_PER_UNICODE_CLASS * (text.split("\\\\[pP]", -1).length - 1);
+        requireSize(classBytes);
+        try {
+            PatternSyntax syntax = new PatternSyntax("(?s)" + text);
+            double heapBytes = classBytes
+                    + syntax.getInstructionCount()
+                            * (BYTES_PER_INSTRUCTION + BYTES_PER_INSTRUCTION_AND_GROUP * syntax.getGroupCount());
+            requireSize(heapBytes);
+            memory.reserveHeap((long) heapBytes);
+            pattern = syntax.compilePattern();
+        } catch (PatternSyntaxException e) {
+            throw createError(e.getDescription());
+        } catch (StackOverflowError _) {
+            throw createError("it is nested too deeply");
+        }
+    }
+
+    int getGroupCount() {
+        return pattern.groupCount();
+    }
+
+    Matcher createMatcher(String input) {
+        boolean isShort = (long) input.length() * pattern.programSize() <= MAX_UNCHECKED_STEP_COUNT;
+        return pattern.matcher(isShort ? input : new CancellableText(input));
+    }
+
+    boolean findMatch(Matcher matcher, int startIndex) {
+        Cancellation.throwIfCancelled();
+        try {
+            return matcher.find(startIndex);
+        } catch (StackOverflowError _) {
+            throw createError("it has too many alternatives or optional parts");
+        }
+    }
+
+    ZaffreException createError(String reason) {
+        return new ZaffreException(
+                ErrorCode.INVALID_VALUE,
+                "Invalid regular expression '" + UserText.truncateText(text, MAX_QUOTED_LENGTH) + "': " + reason);
+    }
+
+    private void requireSize(double heapBytes) {
+        if (heapBytes > MAX_HEAP_BYTES) {
+            throw createError("with its repetitions expanded, it needs more than " + Units.formatSize(MAX_HEAP_BYTES));
+        }
+    }
+}
