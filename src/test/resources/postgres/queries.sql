@@ -204,3 +204,21 @@ SELECT d::text FROM (SELECT DATE '2026-01-01' AS d) t JOIN (SELECT TIMESTAMP '20
 SELECT extract(month FROM DATE '2026-11-27') / 2, 3 / date_part('hour', instant), (extract(day FROM instant) - 2) / 4, extract(day FROM instant)::bigint / 2, extract(day FROM instant - TIMESTAMP '2026-11-20') / 2 FROM events
 SELECT m / 2, n / 2, (SELECT m / 4), coalesce(-m, 0) / 2, CASE WHEN m > 0 THEN 7 END / 2, CASE WHEN m < 0 THEN m ELSE 7 END / 2, max(m) OVER () / 2, count(m) OVER () / 2 FROM (SELECT m, m::bigint AS n FROM (SELECT extract(month FROM instant) AS m FROM events) t) t
 SELECT m / 2, max(m) / 2, count(m) / 2, (SELECT extract(day FROM instant) FROM events) / 2 FROM (SELECT 3 AS m UNION SELECT extract(month FROM instant) FROM events) t GROUP BY ROLLUP (m)
+
+-- Distinct rows of a table
+SELECT count(DISTINCT s.*), count(s.*), count(*) FROM (SELECT v FROM numbers) s
+SELECT a.k, count(DISTINCT b.*), count(DISTINCT a.*) FROM numbers a LEFT JOIN numbers b ON b.k < a.k GROUP BY 1
+SELECT count(DISTINCT numbers.*) FILTER (WHERE k > 1) FROM numbers, pairs
+
+-- A constant group key stands only for its own select item
+SELECT 'All' AS scope, coalesce(v::text, 'All'), sum(k) FROM numbers GROUP BY ROLLUP ((scope, v))
+SELECT 'All'::text AS scope, coalesce(v::text, 'All'::text), 'All'::text FROM numbers GROUP BY ROLLUP (1, v)
+SELECT true AS is_detail, v, count(*) FROM numbers GROUP BY ROLLUP ((is_detail, v)) HAVING bool_or(k > 0) = true
+SELECT 0 AS sort_order, round(sum(k * 1.25), 0) || ' units' FROM numbers GROUP BY 1 ORDER BY sort_order
+SELECT NULL AS store, v, CASE WHEN count(*) > 1 THEN 5 END FROM numbers GROUP BY 1, 2
+SELECT 'month' AS grain, date_trunc('month', max(DATE '2026-01-05' + k))::date::text FROM numbers GROUP BY 1
+
+-- A group key has several spellings
+SELECT v, v::varchar(1), count(*) FROM numbers GROUP BY GROUPING SETS (v, CAST(v AS character varying(1)))
+SELECT v, v::int8, v::numeric(5, 1) FROM numbers GROUP BY GROUPING SETS (v, v::bigint, v::decimal(5, 1))
+SELECT v, v + 1, (2) * v FROM numbers GROUP BY GROUPING SETS (v, v + (1), 2 * v)

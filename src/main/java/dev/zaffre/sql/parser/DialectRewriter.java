@@ -102,11 +102,16 @@ final class DialectRewriter {
 
     /** Calcite must see the value of a number that may be an ordinal or a row count, or that is negated. */
     private void rewriteNumber(Token number) {
-        Token previous = peek(-2);
+        int parenthesisCount = 0;
+        while (peek(-2 - parenthesisCount).is("(") && peek(parenthesisCount).is(")")) {
+            parenthesisCount++;
+        }
+        Token previous = peek(-2 - parenthesisCount);
         // Calcite would take a number that ends with its point for an integer.
         boolean isWholeDecimal = number.text().endsWith(".") && !previous.isAnyOf("limit", "offset");
         if (isWholeDecimal
-                || (!previous.isAnyOf("-", "limit", "offset") && (isOperator(previous) || isOperator(peek(0))))) {
+                || (!previous.isAnyOf("-", "limit", "offset")
+                        && (isOperator(previous) || isOperator(peek(parenthesisCount))))) {
             emitPlaceholder(number);
         } else {
             emit(number.text(), number);
@@ -334,6 +339,7 @@ final class DialectRewriter {
             index += 2;
             return TypeName.createInterval(peek(-1).text());
         }
+        String text = name.isAnyOf("char", "character") && peek(1).is("varying") ? "varchar" : name.text();
         index += peek(1).isAnyOf("precision", "varying") ? 2 : 1;
         List<Integer> parameters = new ArrayList<>();
         if (peek(0).is("(")) {
@@ -349,7 +355,7 @@ final class DialectRewriter {
             }
             index++;
         }
-        return new TypeName(name.text(), parameters);
+        return new TypeName(text, parameters);
     }
 
     private void openGroup(String functionName, Token token) {

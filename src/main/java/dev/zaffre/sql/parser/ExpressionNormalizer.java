@@ -24,6 +24,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSelectKeyword;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.fun.SqlCase;
@@ -50,6 +51,7 @@ final class ExpressionNormalizer {
     private final UnaryOperator<SqlNode> queryNormalizer;
     private final Map<Operation, OpaqueFunction> constants = new HashMap<>();
     private final Set<String> countedTables = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<String> distinctlyCountedTables = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private List<SqlNode> namedWindows = List.of();
     private int depth;
     private int nodeCount;
@@ -259,7 +261,12 @@ final class ExpressionNormalizer {
             case SqlIdentifier star when star.isStar() && star.names.size() == 1 -> List.of();
             case SqlIdentifier star
             when star.isStar() -> {
-                countedTables.add(star.names.get(star.names.size() - 2));
+                String tableName = star.names.get(star.names.size() - 2);
+                countedTables.add(tableName);
+                SqlLiteral quantifier = call.getFunctionQuantifier();
+                if (quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT) {
+                    distinctlyCountedTables.add(tableName);
+                }
                 yield List.of(star.setName(star.names.size() - 1, ColumnNames.ROW_MARKER));
             }
             case SqlCall row
@@ -272,6 +279,11 @@ final class ExpressionNormalizer {
     /** Returns whether an expression so far has {@code count(tableName.*)}. */
     boolean isCounted(String tableName) {
         return countedTables.contains(tableName);
+    }
+
+    /** Returns whether an expression so far has {@code count(DISTINCT tableName.*)}. */
+    boolean isDistinctlyCounted(String tableName) {
+        return distinctlyCountedTables.contains(tableName);
     }
 
     List<SqlNode> normalizeOrderKeys(List<SqlNode> order) {

@@ -68,15 +68,16 @@ final class GroupingSets {
 
     /**
      * Makes equal select items separate keys if the grouping sets denote several of them, as in {@code SELECT k AS a, k AS b
-     * ... GROUP BY CUBE (a, b)}. A key that is neither an ordinal nor an alias denotes the first item that it equals.
+     * ... GROUP BY CUBE (a, b)}. A key that is neither an ordinal nor an alias denotes the first item that it equals. A
+     * literal that is a key is always separated, because Calcite would replace every equal literal with that key.
      */
     static void separateEqualItems(
             SqlSelect select, UnaryOperator<SqlNode> qualifier, Predicate<SqlIdentifier> isInputColumn) {
         List<List<SqlNode>> sets = listSets(requireNonNull(select.getGroup()));
-        if (sets.size() == 1) {
+        SqlNodeList items = select.getSelectList();
+        if (sets.size() == 1 && items.stream().noneMatch(item -> isLiteral(SqlUtil.stripAs(item)))) {
             return;
         }
-        SqlNodeList items = select.getSelectList();
         List<SqlNode> values = items.stream()
                 .map(item -> qualifier.apply(SqlUtil.stripAs(item)))
                 .toList();
@@ -98,7 +99,7 @@ final class GroupingSets {
         List<SqlNode> earlierKeys = new ArrayList<>();
         for (int index : itemIndexes) {
             SqlNode item = items.get(index);
-            if (findIndex(earlierKeys, values.get(index)) >= 0) {
+            if (isLiteral(values.get(index)) || (sets.size() > 1 && findIndex(earlierKeys, values.get(index)) >= 0)) {
                 OpaqueFunction copy = new OpaqueFunction(
                         Operation.KEY_COPY + index,
                         new Operation.Named(Operation.KEY_COPY, RewrittenSql.getLineNumber(item)));
@@ -108,6 +109,15 @@ final class GroupingSets {
             }
             earlierKeys.add(values.get(index));
         }
+    }
+
+    private static boolean isLiteral(SqlNode node) {
+        return node instanceof SqlCall call
+                && switch (Operation.find(call.getOperator())) {
+                    case Operation.Constant _, Operation.Placeholder _ -> true;
+                    case Operation.Cast _ -> isLiteral(call.operand(0));
+                    case null, default -> false;
+                };
     }
 
     static int findIndex(List<SqlNode> candidates, SqlNode expression) {

@@ -364,6 +364,12 @@ final class NameValidator extends SqlValidatorImpl {
         List<SqlNode> items = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
             checkColumnCount(items.size(), select);
+            if (OpaqueFunction.hasName(SqlUtil.stripAs(item), Operation.ROW_KEY)) {
+                // The row marker of count(DISTINCT table.*) follows the star whose columns it encodes.
+                List<SqlNode> columns = items.stream().map(SqlUtil::stripAs).toList();
+                items.add(mapAliased(item, key -> OpaqueFunction.createCall(Operation.ROW_KEY, key, columns)));
+                continue;
+            }
             if (!(item instanceof SqlIdentifier)) {
                 items.add(item);
                 continue;

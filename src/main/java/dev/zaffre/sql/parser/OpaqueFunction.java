@@ -43,7 +43,7 @@ final class OpaqueFunction extends SqlFunction {
     }
 
     static OpaqueFunction createCast(TypeName target, int lineNumber) {
-        return new OpaqueFunction("cast " + target, new Operation.Cast(target, lineNumber));
+        return new OpaqueFunction("cast " + target.resolveAlias(), new Operation.Cast(target, lineNumber));
     }
 
     static boolean hasName(SqlNode node, String name) {

@@ -169,10 +169,10 @@ final class QueryNormalizer {
             return from;
         }
         SqlSelect marked = selectAll(from);
-        marked.getSelectList()
-                .add(SqlValidatorUtil.addAlias(
-                        expressions.normalize(SqlLiteral.createBoolean(true, from.getParserPosition())),
-                        ColumnNames.ROW_MARKER));
+        SqlNode marker = expressions.isDistinctlyCounted(tableName)
+                ? OpaqueFunction.createCall(Operation.ROW_KEY, from, List.of())
+                : expressions.normalize(SqlLiteral.createBoolean(true, from.getParserPosition()));
+        marked.getSelectList().add(SqlValidatorUtil.addAlias(marker, ColumnNames.ROW_MARKER));
         return SqlValidatorUtil.addAlias(marked, tableName);
     }
 
