@@ -85,6 +85,12 @@ public final class CatalogClient {
         return leases.hasLease() && !isOutnumbered();
     }
 
+    /** Explains that another running process has this coordinator's id, if one has. */
+    public Optional<String> describeDuplicateId() {
+        return Optional.ofNullable(leases.findDuplicateAddress())
+                .map(address -> "the coordinator at " + address + " has the same id. Give each node its own --id");
+    }
+
     /** Explains why there may be no quorum, and what an operator can do. */
     public String describeVoters() {
         Set<String> divergedIds = node.getBranches().listDivergedIds();
@@ -166,7 +172,11 @@ public final class CatalogClient {
                             isCommitted.test(state),
                             confirmations
                                     .confirmState(state)
-                                    .thenCombine(applyVersion(state.version()), (version, _) -> version)));
+                                    .thenCombine(applyVersion(state.version()), (version, _) -> version)
+                                    .thenCombine(
+                                            RackCoverage.awaitLogs(
+                                                    node, state.version().generation()),
+                                            (version, _) -> version)));
         });
     }
 
@@ -198,6 +208,10 @@ public final class CatalogClient {
     void discardHistory() {
         leases.invalidateLease();
         listener.discardVersions();
+    }
+
+    void handleDuplicateId(String address) {
+        leases.handleDuplicateId(address);
     }
 
     void handleNewGroup() {

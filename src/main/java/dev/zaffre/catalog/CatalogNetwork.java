@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +21,28 @@ import org.jspecify.annotations.Nullable;
 final class CatalogNetwork {
     private static final MessageType<Packet> PACKET = new MessageType<>("catalog.packet", Packet.class);
 
+    /** To a coordinator whose packet was ignored. */
+    private static final MessageType<DuplicateId> DUPLICATE_ID =
+            new MessageType<>("catalog.duplicate_id", DuplicateId.class);
+
     /** After a partition, a new connection works at once, while TCP retransmits on the old one ever more rarely. */
     private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 30;
 
     /** For this long after a node's message, a process with the same id and another address is ignored. */
     private static final long ID_RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Outlasts the lease of a silent coordinator. */
+    private static final long COORDINATOR_ID_RESERVATION_NANOS =
+            PauseDetector.MIN_PAUSE.plusSeconds(1).toNanos();
+
     /**
      * {@code recipientId} guards against an address that another node has taken over. {@code addresses} are those of the
      * sender and of the participants that it knows, because the log stores none.
      */
     record Packet(@Nullable String recipientId, Map<String, NodeAddress> addresses, Envelope envelope) {}
+
+    /** {@code address} is that of the process that has the id. */
+    record DuplicateId(NodeAddress address) {}
 
     /** The connection of a node's last message. */
     private record Route(Connection connection, NodeAddress address, long receiptNanos) {}
@@ -50,12 +61,17 @@ final class CatalogNetwork {
         ownId = transport.getSelf().nodeId();
     }
 
-    void registerReceiver(Consumer<Envelope> receiver) {
+    void registerReceiver(CatalogNode node) {
         transport.registerHandler(PACKET, (connection, packet, _) -> {
-            if (acceptPacket(connection, packet)) {
-                receiver.accept(packet.envelope());
+            if (acceptPacket(connection, packet, node::isRecordedProcess)) {
+                node.getEnvironment().execute(() -> node.receiveMessage(packet.envelope()));
             }
         });
+        transport.registerHandler(
+                DUPLICATE_ID,
+                (_, duplicate, _) -> node.getEnvironment()
+                        .execute(
+                                () -> node.handleDuplicateId(duplicate.address().toString())));
     }
 
     void addCoordinator(Connection connection) {
@@ -102,17 +118,24 @@ final class CatalogNetwork {
         return new Packet(recipientId, addresses, envelope);
     }
 
-    private synchronized boolean acceptPacket(Connection connection, Packet packet) {
+    private synchronized boolean acceptPacket(Connection connection, Packet packet, Predicate<Member> isRecorded) {
         Member sender = packet.envelope().sender();
         NodeAddress address = requireNonNull(packet.addresses().get(sender.id()));
         Route route = routesByNodeId.get(sender.id());
-        boolean isDuplicateId = sender.id().equals(ownId)
-                || (route != null
-                        && route.connection().isOpen()
-                        && !route.address().equals(address)
-                        && System.nanoTime() - route.receiptNanos() < ID_RESERVATION_NANOS);
-        if (isDuplicateId
+        if (sender.id().equals(ownId)
                 || !Objects.requireNonNullElse(packet.recipientId(), ownId).equals(ownId)) {
+            return false;
+        }
+        // Of two processes that reach a starting node, the one that the catalog names keeps the id.
+        if (route != null
+                && route.connection().isOpen()
+                && !route.address().equals(address)
+                && System.nanoTime() - route.receiptNanos()
+                        < (sender.isCoordinator() ? COORDINATOR_ID_RESERVATION_NANOS : ID_RESERVATION_NANOS)
+                && !isRecorded.test(sender)) {
+            if (sender.isCoordinator()) {
+                connection.send(DUPLICATE_ID, new DuplicateId(route.address()));
+            }
             return false;
         }
         routesByNodeId.put(sender.id(), new Route(connection, address, System.nanoTime()));

@@ -56,6 +56,11 @@ public final class CatalogNode {
     private @Nullable CatalogClient client;
     private @Nullable Fence fence;
     private long tickCount;
+    private long lastWriteNanos;
+
+    /** The shorter of the last two writes, so that a pause does not look like a slow disk. */
+    private long writeNanos;
+
     private volatile boolean isLeader;
 
     /** A node whose tables are in an earlier format has no {@code stored} group, and joins only {@code requiredClusterId}. */
@@ -157,6 +162,44 @@ public final class CatalogNode {
         }
     }
 
+    void writeGroup(StoredGroup stored) throws IOException {
+        long startNanos = environment.getNanos();
+        environment.writeGroup(stored);
+        long durationNanos = environment.getNanos() - startNanos;
+        writeNanos = Math.min(lastWriteNanos, durationNanos);
+        lastWriteNanos = durationNanos;
+    }
+
+    /** Returns the duration of a write on the slowest disk of the fastest majority of the responsive voters. */
+    long estimateQuorumWriteNanos() {
+        List<String> voterIds = listVoterIds();
+        return voterIds.stream()
+                .filter(peers::isResponsive)
+                .mapToLong(id -> id.equals(self.id())
+                        ? writeNanos
+                        : peers.findStatus(id).map(NodeStatus::writeNanos).orElse(0L))
+                .sorted()
+                .limit(voterIds.size() / 2 + 1)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether the catalog names this very process, as a voter or a lease holder. Thread-safe. */
+    boolean isRecordedProcess(Member member) {
+        VoterGroup current = group;
+        Lease lease = committedState.leases().get(member.id());
+        return lease != null
+                ? lease.incarnation() == member.incarnation()
+                : current != null && current.voters().contains(member);
+    }
+
+    /** Another node ignores this one, because the process at {@code address} has its id. */
+    void handleDuplicateId(String address) {
+        if (client != null) {
+            client.handleDuplicateId(address);
+        }
+    }
+
     void contactCoordinators() {
         environment.sendToCoordinators(createEnvelope(new Heartbeat()));
     }
@@ -182,7 +225,7 @@ public final class CatalogNode {
             if (envelope.status() != null) {
                 branches.recordStatus(sender.id(), envelope.status());
             }
-            if (peers.recordContact(sender)) {
+            if (peers.recordContact(sender, envelope.status())) {
                 sendMessage(sender.id(), new Heartbeat());
                 ensureVoterRunning();
             }
@@ -256,6 +299,8 @@ public final class CatalogNode {
             voter.serveRequest(senderId, request);
         } else if (body instanceof LogResponse response && !response.clientId().equals(self.id())) {
             sendMessage(response.clientId(), response);
+        } else if (body instanceof Heartbeat heartbeat && heartbeat.requestsReply()) {
+            sendMessage(senderId, new Heartbeat());
         } else if (body instanceof RecoveryRequest request) {
             receiveRecoveryRequest(new Fence(senderId, request.recoveryId()), request.isCancellation());
         } else if (body instanceof ClientMessage message && client != null) {
@@ -332,7 +377,7 @@ public final class CatalogNode {
         branches.enterBranch(branch);
         recipientIds.forEach(id -> sendMessage(id, GroupUpdate.of(branch, false)));
         try {
-            environment.writeGroup(new StoredGroup(next, log));
+            writeGroup(new StoredGroup(next, log));
         } catch (IOException e) {
             // Like any old disk, this one is corrected after a restart.
             LOGGER.warn("Cannot store the voters of the catalog: {}", e.toString());
@@ -409,6 +454,10 @@ public final class CatalogNode {
                 current.computeFingerprint(),
                 voter != null && voter.findLeaderId() != null,
                 branches.isGroupContested(),
-                committedState.version().generation());
+                committedState.version().generation(),
+                voter == null || self.rack().isEmpty()
+                        ? 0
+                        : voter.getLastVersion().generation(),
+                writeNanos);
     }
 }

@@ -42,6 +42,7 @@ public final class CatalogService implements AutoCloseable {
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("catalog").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final PauseDetector pauses = new PauseDetector();
     private final GroupFile file;
     private final CatalogNetwork network;
     private final CatalogNode node;
@@ -58,7 +59,10 @@ public final class CatalogService implements AutoCloseable {
                 options.configuration().get(NodeSettings.RACK));
         Environment environment = new NodeEnvironment();
         node = new CatalogNode(self, environment, file.readGroup(), file.readLegacyClusterId());
-        network.registerReceiver(envelope -> environment.execute(() -> node.receiveMessage(envelope)));
+        network.registerReceiver(node);
+        if (isCoordinator) {
+            pauses.start();
+        }
         node.start();
     }
 
@@ -82,6 +86,7 @@ public final class CatalogService implements AutoCloseable {
 
     @Override
     public void close() {
+        pauses.close();
         executor.shutdown();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
     }
@@ -92,6 +97,11 @@ public final class CatalogService implements AutoCloseable {
         @Override
         public long getNanos() {
             return System.nanoTime();
+        }
+
+        @Override
+        public boolean hasPausedSince(long nanos) {
+            return pauses.hasPausedSince(nanos);
         }
 
         @Override

@@ -26,7 +26,11 @@ record Envelope(
     /** A message to a coordinator's {@link CatalogClient}. */
     sealed interface ClientMessage extends Body {}
 
-    record Heartbeat() implements Body {}
+    record Heartbeat(@Ignorable boolean requestsReply) implements Body {
+        Heartbeat() {
+            this(false);
+        }
+    }
 
     /** The sender's {@link Branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own. */
     record GroupUpdate(

@@ -10,6 +10,9 @@ interface Environment extends Executor {
     /** Returns the time of a monotonic clock. Thread-safe. */
     long getNanos();
 
+    /** Returns whether the process was suspended for {@link PauseDetector#MIN_PAUSE} after {@code nanos}. Thread-safe. */
+    boolean hasPausedSince(long nanos);
+
     Random getRandom();
 
     void schedule(Duration delay, Runnable task);

@@ -6,12 +6,21 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Renews a coordinator's own lease, and removes the leases of the coordinators that have stopped responding. */
 final class LeaseManager {
     private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(3);
 
+    /** Above the interval at which workers contact a coordinator. */
+    private static final Duration DUPLICATE_TIMEOUT = Duration.ofMillis(2_500);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaseManager.class);
+
     private record Grant(long expiryNanos, boolean isUnlimited) {}
+
+    private record Duplicate(String address, long reportNanos) {}
 
     private final CatalogNode node;
     private final Environment environment;
@@ -23,6 +32,7 @@ final class LeaseManager {
     private final Map<Lease, Long> revocationNanos = new HashMap<>();
 
     private volatile @Nullable Grant grant;
+    private volatile @Nullable Duplicate duplicate;
     private long invalidationCount;
 
     LeaseManager(
@@ -40,7 +50,30 @@ final class LeaseManager {
     /** Thread-safe. */
     boolean hasLease() {
         Grant current = grant;
-        return current != null && (current.isUnlimited() || environment.getNanos() - current.expiryNanos() < 0);
+        // During a long pause, another process may have taken over this id and its lease.
+        return current != null
+                && (environment.getNanos() - current.expiryNanos() < 0
+                        || (current.isUnlimited() && !environment.hasPausedSince(current.expiryNanos())));
+    }
+
+    /** Returns the address of another process that has this coordinator's id now. Thread-safe. */
+    @Nullable
+    String findDuplicateAddress() {
+        Duplicate last = duplicate;
+        return last != null && environment.getNanos() - last.reportNanos() < DUPLICATE_TIMEOUT.toNanos()
+                ? last.address()
+                : null;
+    }
+
+    void handleDuplicateId(String address) {
+        if (findDuplicateAddress() == null) {
+            LOGGER.error(
+                    "The coordinator at {} already has the id {}",
+                    address,
+                    node.getSelf().id());
+        }
+        duplicate = new Duplicate(address, environment.getNanos());
+        limitGrant();
     }
 
     /** Gives up the lease, and the result of a running renewal. */
@@ -66,7 +99,9 @@ final class LeaseManager {
                                 environment))
                 .whenCompleteAsync(
                         (_, failure) -> environment.schedule(
-                                failure == null && !hasLease() ? Duration.ZERO : CatalogNode.TICK,
+                                failure == null && !hasLease() && findDuplicateAddress() == null
+                                        ? Duration.ZERO
+                                        : CatalogNode.TICK,
                                 this::renewRepeatedly),
                         environment);
     }
@@ -74,15 +109,30 @@ final class LeaseManager {
     private LogState addOwnLease(LogState state) {
         Member self = node.getSelf();
         Lease.Kind kind = chooseKind(state);
-        Grant current = grant;
         // Other coordinators may rely on the expiry as soon as the proposal is committed.
-        if (kind == Lease.Kind.TIMED && current != null) {
-            grant = new Grant(current.expiryNanos(), false);
+        if (kind == Lease.Kind.TIMED) {
+            limitGrant();
+        }
+        if (isHeldByDuplicate(state)) {
+            invalidateLease();
+            return state;
         }
         Lease lease = state.leases().get(self.id());
         return lease != null && lease.incarnation() == self.incarnation() && lease.kind() == kind
                 ? state
                 : state.withLease(self.id(), self.incarnation(), kind);
+    }
+
+    private boolean isHeldByDuplicate(LogState state) {
+        Lease lease = state.leases().get(node.getSelf().id());
+        return lease != null && lease.incarnation() != node.getSelf().incarnation() && findDuplicateAddress() != null;
+    }
+
+    private void limitGrant() {
+        Grant current = grant;
+        if (current != null) {
+            grant = new Grant(current.expiryNanos(), false);
+        }
     }
 
     private Lease.Kind chooseKind(LogState state) {

@@ -31,7 +31,10 @@ final class LogClient {
      * latest at some time after this call. After a TimeoutException, the last proposal may still take effect.
      */
     CompletableFuture<LogState> updateState(Duration timeout, UnaryOperator<LogState> function) {
-        Update update = new Update(function, environment.getNanos() + timeout.toNanos(), new CompletableFuture<>());
+        // An update that is repeated sooner than slow disks can store it only lengthens their queues.
+        long timeoutNanos =
+                Math.max(timeout.toNanos(), PeerDirectory.CONSECUTIVE_WRITE_COUNT * node.estimateQuorumWriteNanos());
+        Update update = new Update(function, environment.getNanos() + timeoutNanos, new CompletableFuture<>());
         proposeUpdate(update);
         return update.result();
     }

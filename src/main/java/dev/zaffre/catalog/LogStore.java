@@ -23,14 +23,14 @@ import java.util.stream.Stream;
 final class LogStore implements RaftStore {
     private static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
 
-    private final Environment environment;
+    private final CatalogNode node;
     private final VoterGroup group;
     private VoterLog log;
     private VoterLog durableLog;
 
     /** {@code log} is already durable. */
-    LogStore(Environment environment, VoterGroup group, VoterLog log) {
-        this.environment = environment;
+    LogStore(CatalogNode node, VoterGroup group, VoterLog log) {
+        this.node = node;
         this.group = group;
         this.log = log;
         durableLog = log;
@@ -66,7 +66,10 @@ final class LogStore implements RaftStore {
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
         log = log.withVote(state.getTerm(), state.getVotedFor() instanceof Endpoint(String nodeId) ? nodeId : null);
-        flush();
+        // A term without a vote or an entry is no promise, and writing it would double the duration of a vote.
+        if (log.votedFor() != null) {
+            flush();
+        }
     }
 
     @Override
@@ -96,7 +99,7 @@ final class LogStore implements RaftStore {
     @Override
     public void flush() throws IOException {
         if (!log.equals(durableLog)) {
-            environment.writeGroup(new StoredGroup(group, log));
+            node.writeGroup(new StoredGroup(group, log));
             durableLog = log;
         }
     }

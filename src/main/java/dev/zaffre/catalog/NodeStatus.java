@@ -6,5 +6,13 @@ package dev.zaffre.catalog;
  * @param fingerprint see {@link VoterGroup#computeFingerprint}
  * @param hasLeader whether the sender is a voter that knows a leader
  * @param isGroupContested see {@link BranchTracker#isGroupContested}
+ * @param storedGeneration the newest in the durable log of a voter that names its rack
+ * @param writeNanos how long the sender's recent writes of its log took
  */
-record NodeStatus(long fingerprint, boolean hasLeader, boolean isGroupContested, long committedGeneration) {}
+record NodeStatus(
+        long fingerprint,
+        boolean hasLeader,
+        boolean isGroupContested,
+        long committedGeneration,
+        long storedGeneration,
+        long writeNanos) {}

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that a node has received a message from. Time is counted in ticks of the node's thread, so a node that was
@@ -14,7 +15,11 @@ final class PeerDirectory {
     /** Above the longest heartbeat interval. */
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(3);
 
-    private record Contact(Member member, Duration time) {}
+    /** A voter sends nothing while it writes its log. */
+    static final int CONSECUTIVE_WRITE_COUNT = 4;
+
+    private record Contact(
+            Member member, Duration time, @Nullable NodeStatus status) {}
 
     private final Member self;
     private final Map<String, Contact> contactsById = new ConcurrentSkipListMap<>();
@@ -22,7 +27,7 @@ final class PeerDirectory {
 
     PeerDirectory(Member self) {
         this.self = self;
-        contactsById.put(self.id(), new Contact(self, time));
+        contactsById.put(self.id(), new Contact(self, time, null));
     }
 
     Duration getTime() {
@@ -30,19 +35,24 @@ final class PeerDirectory {
     }
 
     void setTime(Duration newTime) {
-        contactsById.put(self.id(), new Contact(self, newTime));
+        contactsById.put(
+                self.id(), new Contact(self, newTime, findStatus(self.id()).orElse(null)));
         time = newTime;
     }
 
     /** Returns whether this process was unknown. */
-    boolean recordContact(Member member) {
-        Contact previous = contactsById.put(member.id(), new Contact(member, time));
+    boolean recordContact(Member member, @Nullable NodeStatus status) {
+        Contact previous = contactsById.put(member.id(), new Contact(member, time, status));
         return previous == null || !previous.member().equals(member);
     }
 
     /** Returns the process that sent the node's last message. */
     Optional<Member> findMember(String nodeId) {
         return Optional.ofNullable(contactsById.get(nodeId)).map(Contact::member);
+    }
+
+    Optional<NodeStatus> findStatus(String nodeId) {
+        return Optional.ofNullable(contactsById.get(nodeId)).map(Contact::status);
     }
 
     /** Returns the time since the node's last message, or since this node's start. */
@@ -56,7 +66,9 @@ final class PeerDirectory {
     }
 
     boolean hasTimedOut(String nodeId) {
-        return measureAbsence(nodeId).compareTo(RESPONSE_TIMEOUT) > 0;
+        long writeNanos = findStatus(nodeId).map(NodeStatus::writeNanos).orElse(0L);
+        return measureAbsence(nodeId).toNanos()
+                > Math.max(RESPONSE_TIMEOUT.toNanos(), CONSECUTIVE_WRITE_COUNT * writeNanos);
     }
 
     /** Returns the responsive nodes, this one included, in the order of their ids. */

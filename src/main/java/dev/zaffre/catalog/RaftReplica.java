@@ -8,14 +8,12 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
-import java.time.Clock;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +38,7 @@ final class RaftReplica {
     private final Environment environment;
     private final VoterGroup group;
     private final LogStore store;
+    private final RaftClock clock;
     private final RaftNode raft;
     private final Map<Long, CompletableFuture<LogState>> resultsByRequestId = new HashMap<>();
     private boolean mayCampaign;
@@ -54,7 +53,8 @@ final class RaftReplica {
         this.group = group;
         environment = node.getEnvironment();
         mayCampaign = campaignsAtOnce;
-        store = new LogStore(environment, group, log);
+        store = new LogStore(node, group, log);
+        clock = new RaftClock(node);
         raft = RaftNode.newBuilder()
                 .setGroupId("catalog")
                 .setConfig(CONFIG)
@@ -64,7 +64,7 @@ final class RaftReplica {
                 .setExecutor(new Scheduler())
                 .setTransport(new Sender())
                 .setRandom(environment.getRandom())
-                .setClock(createClock())
+                .setClock(clock.withZone(ZoneOffset.UTC))
                 .build();
         var _ = raft.start();
     }
@@ -113,13 +113,6 @@ final class RaftReplica {
         return result;
     }
 
-    /** The clock is monotonic. It starts far from 0, which MicroRaft takes as the time of the last heartbeat. */
-    private Clock createClock() {
-        Instant origin = Instant.EPOCH.plus(Duration.ofDays(1)).minusNanos(environment.getNanos());
-        InstantSource source = () -> origin.plusNanos(environment.getNanos());
-        return source.withZone(ZoneOffset.UTC);
-    }
-
     private final class Register implements StateMachine {
         private LogState state = group.initialState();
 
@@ -157,6 +150,9 @@ final class RaftReplica {
     }
 
     private final class Scheduler implements RaftNodeExecutor {
+        /** MicroRaft would let the timeout of an earlier election end the current one. */
+        private @Nullable Runnable electionTimeoutTask;
+
         @Override
         public void execute(Runnable task) {
             environment.execute(() -> runUnlessStopped(task));
@@ -170,16 +166,22 @@ final class RaftReplica {
         /** MicroRaft's periods are fixed. Shortening each by up to half keeps the voters' timeouts out of phase. */
         @Override
         public void schedule(Runnable task, long delay, TimeUnit unit) {
-            long nanos = unit.toNanos(delay);
+            if (task instanceof LeaderElectionTimeoutTask) {
+                electionTimeoutTask = task;
+            }
+            long nanos = (long) (unit.toNanos(delay) * clock.computeSlowdown());
             environment.schedule(Duration.ofNanos(environment.getRandom().nextLong(nanos / 2, nanos + 1)), () -> {
                 mayCampaign = true;
-                runUnlessStopped(task);
+                if (!(task instanceof LeaderElectionTimeoutTask) || task.equals(electionTimeoutTask)) {
+                    runUnlessStopped(task);
+                }
             });
         }
 
         private void runUnlessStopped(Runnable task) {
             if (!isStopped) {
                 task.run();
+                clock.setHasLeader(findLeaderId() != null);
             }
         }
     }

@@ -197,7 +197,7 @@ final class Voter {
             return false;
         }
         try {
-            node.getEnvironment().writeGroup(new StoredGroup(group, log));
+            node.writeGroup(new StoredGroup(group, log));
         } catch (IOException e) {
             if (!hasWriteFailed) {
                 LOGGER.warn("This node cannot vote until it can store the catalog log: {}", e.toString());

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.catalog.CatalogClient;
 import dev.zaffre.catalog.CatalogService;
 import dev.zaffre.catalog.Member;
+import dev.zaffre.catalog.RackCoverage;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.CatalogRoot;
@@ -177,10 +178,15 @@ final class CatalogPublisher {
                             preparations.put(holderId, holder.call(PREPARE_TABLES, proposed, PREPARATION_TIMEOUT)));
         }
         List<String> voterIds = catalog.getNode().listVoterIds();
-        blobs.replicateBlobs(
+        Set<String> holderIds = blobs.replicateBlobs(
                 Sets.difference(proposed.listBlobIds(), current.listBlobIds()),
                 catalog.listConnections(voterIds),
                 voterIds.size() / 2 + 1);
+        long deadlineNanos = System.nanoTime() + RackCoverage.TIMEOUT.toNanos();
+        while (!RackCoverage.isCovered(catalog.getNode(), holderIds::contains)
+                && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(RackCoverage.POLL_INTERVAL);
+        }
         preparations.forEach((holderId, preparation) -> {
             while (!preparation.isDone() && catalog.getNode().isResponsive(holderId)) {
                 preparation

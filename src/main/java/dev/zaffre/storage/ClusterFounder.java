@@ -10,6 +10,7 @@ import dev.zaffre.catalog.ForcedRecovery;
 import dev.zaffre.catalog.Member;
 import dev.zaffre.catalog.VoterGroup;
 import dev.zaffre.catalog.VoterSelector;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
@@ -134,10 +135,12 @@ final class ClusterFounder {
             if (isForced || hasEnoughCatalogs(newest.get(), holderIds.size(), workerIds)) {
                 migrateCatalog(newest.get(), isForced);
             }
-        } else if (listWorkersWithClusterId().isEmpty()
-                && (isForced
-                        ? workerIds.size() >= minimumWorkerCount
-                        : hasWaitedForNodes(peerCalls, workerIds.size()))) {
+        } else if (workerIds.size() < Math.max(1, minimumWorkerCount)) {
+            graceStartNanos = System.nanoTime();
+            if (isForced) {
+                throw new ZaffreException(ErrorCode.BUSY, options.nodeId() + " has no catalog to recover: " + blocker);
+            }
+        } else if (listWorkersWithClusterId().isEmpty() && (isForced || hasWaitedForNodes(peerCalls))) {
             long clusterId = ThreadLocalRandom.current().nextLong();
             client.foundCluster(VoterGroup.createFirst(clusterId, clusterId, selectVoters(), CatalogVersion.EMPTY))
                     .join();
@@ -158,11 +161,7 @@ final class ClusterFounder {
     }
 
     /** A coordinator that times out may be running a cluster behind a partition. */
-    private boolean hasWaitedForNodes(List<CompletableFuture<NodeDescription>> peerCalls, int workerCount) {
-        if (workerCount < Math.max(1, minimumWorkerCount)) {
-            graceStartNanos = System.nanoTime();
-            return false;
-        }
+    private boolean hasWaitedForNodes(List<CompletableFuture<NodeDescription>> peerCalls) {
         List<Throwable> failures = peerCalls.stream()
                 .filter(CompletableFuture::isCompletedExceptionally)
                 .map(CompletableFuture::exceptionNow)

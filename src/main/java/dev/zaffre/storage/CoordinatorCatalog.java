@@ -81,7 +81,10 @@ final class CoordinatorCatalog implements AutoCloseable {
             String cause = founder.isClusterUnknown()
                     ? founder.describeBlocker()
                     : follower.findLoadFailure().orElseGet(client::describeVoters);
-            throw new ZaffreException(ErrorCode.BUSY, node.getSelf().id() + " has no catalog lease: " + cause);
+            throw new ZaffreException(
+                    ErrorCode.BUSY,
+                    node.getSelf().id() + " has no catalog lease: "
+                            + client.describeDuplicateId().orElse(cause));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.zaffre.storage;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.CatalogFile;
 import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
@@ -49,6 +50,7 @@ final class WorkerReports {
     void registerHandler(Transport transport, Executor executor) {
         transport.registerHandler(StorageMessages.REPORT, (connection, report, _) -> {
             requireSameCluster(connection, report);
+            requireUniqueId(connection, report);
             // On the event loop, so that the reports of one worker apply in order.
             Holdings.Worker worker = holdings.addReport(connection, report);
             return CompletableFuture.supplyAsync(() -> Response.of(answerReport(worker)), executor);
@@ -69,6 +71,19 @@ final class WorkerReports {
                 connection.close(e.getMessage());
             }
             throw e;
+        }
+    }
+
+    /** A second process must not displace the holdings of a responsive worker. */
+    private void requireUniqueId(Connection connection, Report report) {
+        Holdings.Worker previous = holdings.findWorker(connection.getPeer().nodeId());
+        if (previous != null
+                && !previous.report().address().equals(report.address())
+                && previous.connection().isOpen()
+                && !holdings.listUnresponsiveWorkerIds().contains(previous.id())) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "The worker at " + previous.report().address() + " already has the id " + previous.id());
         }
     }
 

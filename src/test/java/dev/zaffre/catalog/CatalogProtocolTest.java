@@ -193,6 +193,60 @@ class CatalogProtocolTest {
         assertThat(history.tryAppend(getCoordinator(1), RESUMPTION_LIMIT)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {500, 900, 2_000})
+    void votersWithSlowDisksElectALeaderThatStays(int writeMillis) {
+        startCluster(2, 3, 0);
+        Stream.of(0, 1, 2).forEach(index -> getWorker(index).writeDuration = Duration.ofMillis(writeMillis));
+
+        getCoordinator(0).kill();
+
+        history.runFor(Duration.ofMillis(30L * writeMillis));
+        assertThat(history.runUntil(
+                        Duration.ofMinutes(1),
+                        () -> getCoordinator(1).readVersion().isEmpty()))
+                .isFalse();
+        assertThat(history.tryAppend(getCoordinator(1), RESUMPTION_LIMIT)).isTrue();
+    }
+
+    @Test
+    void aConfirmedCommitIsStoredInTwoRacks() {
+        startCluster(1, 4, 2);
+        List<Machine> lostMachines = List.of(getCoordinator(0), getWorker(0), getWorker(2));
+        cluster.partitionNetwork(lostMachines);
+
+        CompletableFuture<?> append = history.appendToken(getCoordinator(0));
+
+        assertThat(history.runUntil(Duration.ofSeconds(1), append::isDone)).isFalse();
+        cluster.healNetwork();
+        assertThat(history.runUntil(RESUMPTION_LIMIT, append::isDone)).isTrue();
+        lostMachines.forEach(machine -> machine.restart(null));
+        assertGetsLease(getCoordinator(0));
+    }
+
+    @Test
+    void aLostRackDoesNotBlockCommits() {
+        startCluster(1, 4, 2);
+
+        Stream.of(1, 3).map(this::getWorker).forEach(Machine::kill);
+
+        assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
+        history.runFor(Duration.ofSeconds(1));
+        assertThat(history.tryAppend(getCoordinator(0), COMMIT_LIMIT)).isTrue();
+    }
+
+    @Test
+    void aSoleCoordinatorRenewsItsLeaseAfterAPauseInWhichItsIdCouldBeTaken() {
+        startCluster(1, 3, 0);
+
+        getCoordinator(0).pause();
+        history.runFor(RESUMPTION_LIMIT);
+        getCoordinator(0).resume();
+
+        assertThat(getCoordinator(0).readVersion()).isEmpty();
+        assertGetsLease(getCoordinator(0));
+    }
+
     private void startCluster(int coordinatorCount, int workerCount, int rackCount) {
         cluster = new SimulatedCluster(seed, coordinatorCount, workerCount, rackCount);
         history = new AppendHistory(cluster);

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recoveries and diverged histories in simulated time. {@link AppendHistory} checks every read throughout. */
 @ParameterizedClass
@@ -39,17 +40,22 @@ class CatalogRecoveryTest {
 
     @Test
     void aQuorumThatReturnsDuringARecoveryLosesNoCommit() {
-        for (int pauseMillis = 4_000; pauseMillis <= 5_000; pauseMillis += 100) {
-            workers.forEach(Machine::pause);
-            var _ = first.getClient().recoverCluster(Set.of());
-            history.runFor(Duration.ofMillis(pauseMillis));
-            workers.forEach(Machine::resume);
+        workers.forEach(Machine::pause);
+        history.runFor(Duration.ofSeconds(5));
+        // Voters with full disks respond, but elect no leader until the recovery has read their logs.
+        workers.forEach(worker -> worker.isDiskFull = true);
+        workers.forEach(Machine::resume);
+        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of());
+        history.runFor(Duration.ofMillis(5_300));
 
-            for (int index = 0; index < 20; index++) {
-                assertAppends(second);
-                history.runFor(Duration.ofMillis(200));
-            }
+        workers.forEach(worker -> worker.isDiskFull = false);
+
+        for (int index = 0; index < 20; index++) {
+            assertAppends(second);
+            history.runFor(Duration.ofMillis(200));
         }
+        assertThat(recovery).isCompletedWithValue(true);
+        assertAppends(first);
     }
 
     @Test
@@ -64,6 +70,18 @@ class CatalogRecoveryTest {
 
         cluster.listMachines().forEach(Machine::start);
         assertAppends(first);
+    }
+
+    @Test
+    void aCommitThatARecoveryCompletesTakesEffectOnce() {
+        workers.forEach(Machine::pause);
+        CompletableFuture<?> append = history.appendToken(first);
+
+        assertThat(recoverCluster(first, Set.of("worker-0", "worker-1", "worker-2")))
+                .isCompletedWithValue(true);
+
+        history.runFor(TIMEOUT);
+        assertThat(append).isCompleted();
     }
 
     @Test
@@ -120,6 +138,27 @@ class CatalogRecoveryTest {
 
     @Test
     void anEarlierGroupWithoutCommitsYieldsToALaterVoter() {
+        restoreEarlierGroup();
+        cluster.runFor(TIMEOUT);
+
+        workers.getLast().start();
+        cluster.runFor(TIMEOUT);
+
+        assertAppends(first);
+    }
+
+    @Test
+    @ExpectedToFail("Old disks of all voters of an earlier group cannot be told from a restored backup")
+    void anEarlierGroupServesNoOldVersionWhileALaterVoterIsAbsent() {
+        restoreEarlierGroup();
+
+        cluster.runFor(TIMEOUT);
+
+        assertThat(first.readVersion()).isEmpty();
+    }
+
+    /** The last worker becomes a voter, stores an append and stops. The others restart with their earlier disks. */
+    private void restoreEarlierGroup() {
         Machine later = workers.getLast();
         later.isDrained = true;
         history.runFor(TIMEOUT);
@@ -130,12 +169,6 @@ class CatalogRecoveryTest {
         history.runFor(Duration.ofSeconds(2));
         later.kill();
         cluster.listMachines().subList(0, 4).forEach(machine -> machine.restart(backup.getMachine(machine.id).disk));
-        cluster.runFor(TIMEOUT);
-
-        later.start();
-        cluster.runFor(TIMEOUT);
-
-        assertAppends(first);
     }
 
     /** Recovers the first coordinator alone, and then the other nodes without it, which confirm an append. */

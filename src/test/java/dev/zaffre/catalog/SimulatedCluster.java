@@ -160,6 +160,7 @@ final class SimulatedCluster {
         final String rack;
         StoredGroup disk;
         boolean isDiskFull;
+        Duration writeDuration = Duration.ZERO;
         boolean isDrained;
         boolean hasRetainedFiles;
         boolean canApplyVersions = true;
@@ -215,10 +216,16 @@ final class SimulatedCluster {
         }
 
         void pause() {
+            if (!process.isPaused) {
+                process.pauseStartNanos = process.getNanos();
+            }
             process.isPaused = true;
         }
 
         void resume() {
+            if (process.isInLongPause()) {
+                process.pauseEndNanos = process.getNanos();
+            }
             process.isPaused = false;
             process.deferredTasks.forEach(process::execute);
             process.deferredTasks.clear();
@@ -234,6 +241,9 @@ final class SimulatedCluster {
         private final CatalogClient client;
         private CatalogVersion appliedVersion = CatalogVersion.EMPTY;
         private int discardCount;
+        private long writeEndNanos;
+        private long pauseStartNanos;
+        private long pauseEndNanos = clockOffset;
         private boolean isPaused;
         private boolean isKilled;
 
@@ -285,7 +295,25 @@ final class SimulatedCluster {
 
         @Override
         public long getNanos() {
-            return clockOffset + (long) (nowNanos * clockRate);
+            return clockOffset + (long) (Math.max(nowNanos, writeEndNanos) * clockRate);
+        }
+
+        @Override
+        public boolean hasPausedSince(long nanos) {
+            return isInLongPause() || pauseEndNanos > nanos;
+        }
+
+        private boolean isInLongPause() {
+            return isPaused && getNanos() - pauseStartNanos > PauseDetector.MIN_PAUSE.toNanos();
+        }
+
+        /** A write blocks the node's thread, so whatever follows it happens later. */
+        private void runAfterWrite(Runnable action) {
+            if (writeEndNanos > nowNanos) {
+                addEvent(writeEndNanos - nowNanos, action);
+            } else {
+                action.run();
+            }
         }
 
         @Override
@@ -295,12 +323,14 @@ final class SimulatedCluster {
 
         @Override
         public void schedule(Duration delay, Runnable task) {
-            addEvent((long) (delay.toNanos() / clockRate), () -> runTask(task));
+            addEvent(Math.max(0, writeEndNanos - nowNanos) + (long) (delay.toNanos() / clockRate), () -> runTask(task));
         }
 
         private void runTask(Runnable task) {
             try {
-                if (isPaused) {
+                if (writeEndNanos > nowNanos) {
+                    runAfterWrite(() -> runTask(task));
+                } else if (isPaused) {
                     deferredTasks.add(task);
                 } else if (!isKilled) {
                     task.run();
@@ -312,7 +342,7 @@ final class SimulatedCluster {
 
         @Override
         public void sendMessage(String nodeId, Envelope envelope) {
-            transmitMessage(getMachine(nodeId), envelope);
+            runAfterWrite(() -> transmitMessage(getMachine(nodeId), envelope));
         }
 
         @Override
@@ -328,6 +358,7 @@ final class SimulatedCluster {
                 throw new IOException("No space left on device");
             }
             machine.disk = stored;
+            writeEndNanos = Math.max(nowNanos, writeEndNanos) + machine.writeDuration.toNanos();
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.zaffre.storage.replica;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.ContentHash;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -109,8 +111,9 @@ public final class BlobStore {
     /** Blocks until this node can read the blobs. It takes each missing one from the first of the sources to offer it. */
     public void fetchBlobs(Set<String> ids, Supplier<List<Connection>> listSources) throws IOException {
         Set<String> missingIds = Sets.difference(ids, readableIds);
-        Iterator<Call<BlobIds>> calls =
-                callNodes(missingIds.isEmpty() ? List.of() : listSources.get(), FIND_BLOBS, missingIds, FIND_TIMEOUT);
+        Iterator<Call<BlobIds>> calls = callNodes(
+                missingIds.isEmpty() ? List.of() : listSources.get(),
+                node -> node.call(FIND_BLOBS, new BlobIds(missingIds), FIND_TIMEOUT));
         List<String> failures = new ArrayList<>();
         while (!missingIds.isEmpty()) {
             if (!calls.hasNext()) {
@@ -125,9 +128,17 @@ public final class BlobStore {
         }
     }
 
-    /** Sends blobs of this node to {@code targets}, and blocks until {@code requiredCount} of them have stored all. */
-    public void replicateBlobs(Set<String> ids, List<Connection> targets, int requiredCount) {
-        Iterator<Call<Empty>> calls = callNodes(targets, STORE_BLOBS, ids, STORE_TIMEOUT);
+    /**
+     * Sends blobs of this node to {@code targets}, and blocks until {@code requiredCount} of them have stored all. Returns
+     * a live view of the ids of those that have.
+     */
+    @CanIgnoreReturnValue
+    public Set<String> replicateBlobs(Set<String> ids, List<Connection> targets, int requiredCount) {
+        Set<String> holderIds = ConcurrentHashMap.newKeySet();
+        Iterator<Call<Boolean>> calls = callNodes(
+                targets,
+                node -> node.call(STORE_BLOBS, new BlobIds(ids), STORE_TIMEOUT)
+                        .thenApply(_ -> holderIds.add(node.getPeer().nodeId())));
         List<String> failures = new ArrayList<>();
         int storedCount = 0;
         while (storedCount < requiredCount) {
@@ -137,13 +148,14 @@ public final class BlobStore {
                         "Fewer than " + requiredCount + " voters stored the manifest; no table was changed: "
                                 + failures);
             }
-            CompletableFuture<Empty> call = calls.next().result();
+            CompletableFuture<Boolean> call = calls.next().result();
             if (call.isCompletedExceptionally()) {
                 failures.add(ZaffreException.from(call.exceptionNow()).getMessage());
             } else {
                 storedCount++;
             }
         }
+        return holderIds;
     }
 
     /** See {@link GarbageCollector#beginRound}. */
@@ -169,10 +181,10 @@ public final class BlobStore {
 
     /** Calls all nodes at once. The iterator blocks, and returns the calls in the order of their completion. */
     private static <R> Iterator<Call<R>> callNodes(
-            List<Connection> nodes, RequestType<BlobIds, R> type, Set<String> ids, Duration timeout) {
+            List<Connection> nodes, Function<Connection, CompletableFuture<R>> startCall) {
         BlockingQueue<Call<R>> completedCalls = new LinkedBlockingQueue<>();
         for (Connection node : nodes) {
-            Call<R> call = new Call<>(node, node.call(type, new BlobIds(ids), timeout));
+            Call<R> call = new Call<>(node, startCall.apply(node));
             var _ = call.result().whenComplete((_, _) -> completedCalls.add(call));
         }
         return Iterators.transform(nodes.iterator(), _ -> Uninterruptibles.takeUninterruptibly(completedCalls));
