@@ -49,7 +49,7 @@ public final class QueryRegistry implements AutoCloseable {
 
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
-    private record DeletedQuery(User owner, QueryStatus status) {}
+    private record DeletedQuery(User owner, User canceller, QueryStatus status) {}
 
     private final QueryEngine engine;
     private final Spool spool;
@@ -138,10 +138,10 @@ public final class QueryRegistry implements AutoCloseable {
             throw createExpiryError();
         }
         if (query == null || !user.canAccess(query.getOwner())) {
-            throw findDeletedStatus(user, queryId).isPresent()
-                    ? createCancellationError()
-                    : new ZaffreException(
-                            ErrorCode.QUERY_NOT_FOUND, "This coordinator has no query with id " + queryId);
+            throw findDeletedQuery(user, queryId)
+                    .map(deleted -> createCancellationError(deleted.owner(), deleted.canceller()))
+                    .orElseGet(() -> new ZaffreException(
+                            ErrorCode.QUERY_NOT_FOUND, "This coordinator has no query with id " + queryId));
         }
         return query;
     }
@@ -160,7 +160,7 @@ public final class QueryRegistry implements AutoCloseable {
             return query.refreshProgress().thenApply(_ -> query.getStatus());
         } catch (ZaffreException e) {
             return CompletableFuture.completedFuture(
-                    findDeletedStatus(user, queryId).orElseThrow(() -> e));
+                    findDeletedQuery(user, queryId).orElseThrow(() -> e).status());
         }
     }
 
@@ -175,14 +175,18 @@ public final class QueryRegistry implements AutoCloseable {
             }
             return;
         }
-        deleteQuery(query);
+        deleteQuery(query, user);
     }
 
     /** Like {@link #deleteQuery(User, String)}, and does nothing if {@code query} is no longer open. */
     public void deleteQuery(Query query) {
+        deleteQuery(query, query.getOwner());
+    }
+
+    private void deleteQuery(Query query, User canceller) {
         if (openQueries.containsKey(query.getId())) {
-            query.closeQuery(createCancellationError());
-            deletedQueriesById.put(query.getId(), new DeletedQuery(query.getOwner(), query.getStatus()));
+            query.closeQuery(createCancellationError(query.getOwner(), canceller));
+            deletedQueriesById.put(query.getId(), new DeletedQuery(query.getOwner(), canceller, query.getStatus()));
             openQueries.remove(query.getId());
         }
     }
@@ -205,10 +209,8 @@ public final class QueryRegistry implements AutoCloseable {
         openQueries.values().forEach(query -> query.closeQuery(cause));
     }
 
-    private Optional<QueryStatus> findDeletedStatus(User user, String queryId) {
-        return Optional.ofNullable(deletedQueriesById.get(queryId))
-                .filter(deleted -> user.canAccess(deleted.owner()))
-                .map(DeletedQuery::status);
+    private Optional<DeletedQuery> findDeletedQuery(User user, String queryId) {
+        return Optional.ofNullable(deletedQueriesById.get(queryId)).filter(deleted -> user.canAccess(deleted.owner()));
     }
 
     private void schedulePlanning(
@@ -330,8 +332,9 @@ public final class QueryRegistry implements AutoCloseable {
         return new ZaffreException(ErrorCode.BUSY, "The coordinator is shutting down");
     }
 
-    private static ZaffreException createCancellationError() {
-        return new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled by its client");
+    private static ZaffreException createCancellationError(User owner, User canceller) {
+        String actor = canceller.name().equals(owner.name()) ? "its client" : "the administrator " + canceller.name();
+        return new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled by " + actor);
     }
 
     private static <V> Map<String, V> createBoundedMap() {

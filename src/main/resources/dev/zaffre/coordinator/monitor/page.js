@@ -95,8 +95,8 @@ function setSignedIn(isSignedIn) {
   findElement("#sign-out").hidden = !sessionStorage.getItem(TOKEN_KEY);
   if (!isSignedIn) {
     setText(document, "#user", "");
-    selectedQueryId = null;
-    details.hidden = true;
+    queryTable.showItems([], 0);
+    resetDetails(null);
   }
 }
 
@@ -171,13 +171,17 @@ function updateWorkerRow(row, worker) {
 }
 
 function selectQuery(queryId) {
+  resetDetails(queryId);
+  refreshPage();
+}
+
+function resetDetails(queryId) {
   selectedQueryId = queryId;
   details.hidden = queryId === null;
   setText(details, "h2", `Query ${queryId}`);
   setText(details, ".sql", "");
   details.querySelector(".tree").replaceChildren();
   showError(details.querySelector(".error"), null);
-  refreshPage();
 }
 
 async function deleteQuery(query, action) {
@@ -195,6 +199,7 @@ findElement("#sign-in").onsubmit = (event) => {
 };
 findElement("#sign-out").onclick = () => {
   sessionStorage.removeItem(TOKEN_KEY);
+  setSignedIn(false);
   refreshPage();
 };
 details.querySelector(".close").onclick = () => selectQuery(null);

@@ -60,6 +60,16 @@ final class Browser implements AutoCloseable {
         driver.findElement(By.cssSelector(selector)).sendKeys(text);
     }
 
+    /** Fails the page's requests until it is loaded again. */
+    void failRequests() {
+        driver.executeScript("window.fetch = () => Promise.reject(new TypeError('offline'))");
+    }
+
+    /** Returns the text of all elements, including hidden ones. */
+    String readDocumentText() {
+        return String.valueOf(driver.executeScript("return document.body.textContent"));
+    }
+
     void acceptDialog() {
         driver.switchTo().alert().accept();
     }

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.bench.data.DatasetGenerator;
 import dev.zaffre.bench.data.DatasetSpec;
@@ -18,6 +19,7 @@ import dev.zaffre.coordinator.cluster.WorkerSummary.State;
 import dev.zaffre.coordinator.monitor.ClusterSummary.SpoolSummary;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.spool.Spool;
+import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.http.HttpServer;
@@ -133,6 +135,35 @@ class WebPageTest {
         browser.acceptDialog();
         browser.waitForTexts("#queries .range", "None");
         assertThat(export.fetchStatus().state()).isEqualTo(QueryStatus.State.CANCELLED);
+    }
+
+    @Test
+    void signingOutWhileOfflineRemovesAllSql() throws IOException {
+        submitQuery(bob, "SELECT 'of bob'");
+        signIn(ADMINISTRATOR_TOKEN);
+        browser.clickElement("#queries .id");
+        browser.waitForTexts("#details .sql", "SELECT 'of bob'");
+        browser.clickElement("#details .close");
+        browser.failRequests();
+
+        browser.clickElement("#sign-out");
+
+        assertThat(browser.readDocumentText()).doesNotContain("of bob");
+        assertThat(browser.readTexts("#sign-in")).hasSize(1);
+    }
+
+    @Test
+    void aCancellationByAnAdministratorNamesTheAdministrator() throws IOException {
+        Query export = submitQuery(alice, "SELECT * FROM sales");
+        signIn(ADMINISTRATOR_TOKEN);
+
+        browser.clickElement("#queries .cancel");
+        browser.acceptDialog();
+        browser.waitForTexts("#queries .range", "None");
+
+        assertThatThrownBy(() -> QueryRows.appendRemainingPages(export, new ArrayList<>()))
+                .hasMessage("The query was cancelled by the administrator root");
+        assertThat(export.fetchStatus().toString()).contains("the administrator root");
     }
 
     @Test
