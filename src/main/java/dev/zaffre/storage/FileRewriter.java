@@ -12,6 +12,7 @@ import dev.zaffre.execution.expression.Predicate;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.conversion.ConversionMemory;
 import dev.zaffre.storage.conversion.SegmentWriter;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a worker's copies, or some of them, to a new segment file on that worker. Thread-safe. */
@@ -110,7 +112,13 @@ final class FileRewriter {
         if (!request.inputs().getFirst().requestIds().isEmpty()) {
             columns.add(REQUEST_COLUMN);
         }
-        try (SegmentWriter writer = new SegmentWriter(path, columns, request.clusteringKey());
+        // A split is held twice: as it was read, and as its remaining rows.
+        LongStream splitSizes = request.inputs().stream()
+                .flatMapToLong(input -> ConversionMemory.estimateSplitSizes(
+                        files.getFile(input.fileId()).getIndex()))
+                .map(size -> 2 * size);
+        try (var _ = new ConversionMemory(splitSizes, !request.clusteringKey().isEmpty());
+                SegmentWriter writer = new SegmentWriter(path, columns, request.clusteringKey());
                 MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             BatchBuilder split = new BatchBuilder(Lists.transform(columns, Column::type), memory);
             for (Manifest.Entry input : request.inputs()) {

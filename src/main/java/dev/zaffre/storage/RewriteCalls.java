@@ -45,7 +45,7 @@ final class RewriteCalls {
             Set<String> drainedWorkerIds) {
         Manifest manifest = table.getManifest();
         List<Column> columns = Manifest.listStoredColumns(manifest.schema().columns());
-        double samplingRate = FileSample.computeRate(table.getAllSplits().size());
+        double samplingRate = FileSample.computeRate(table.getAllSplits().size(), columns.size());
         try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_REWRITE_COUNT)) {
             return inputGroups.stream()
                     .map(inputs -> new Rewrite(inputs, columns, manifest.clusteringKey(), removal, samplingRate))

@@ -2,6 +2,8 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
@@ -15,6 +17,8 @@ import dev.zaffre.storage.manifest.DurationUnits.ColumnUnit;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.MetadataCache;
+import dev.zaffre.storage.manifest.MetadataCodec;
 import dev.zaffre.storage.manifest.Partitions;
 import dev.zaffre.storage.manifest.SchemaMerger;
 import dev.zaffre.storage.manifest.StatisticsUnion;
@@ -25,11 +29,13 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +46,21 @@ import org.jspecify.annotations.Nullable;
  * @param sourceFileId the id of the Parquet file
  */
 record SourceFile(
-        Path path, FileIndex index, List<String> columnNames, long sourceFileId, List<ColumnUnit> durationUnits) {
+        Path path,
+        DataFile file,
+        Supplier<FileIndex> cachedIndex,
+        List<String> columnNames,
+        long sourceFileId,
+        List<ColumnUnit> durationUnits) {
+    /** Bounds the index of a stored file, which is decoded as a whole. A chunk is one column of one split. */
+    private static final int MAX_SLICE_CHUNK_COUNT = 1 << 14;
+
+    /** A manifest has each column's statistics for each file, so very wide files may exceed the chunk count. */
+    private static final int MIN_SLICE_SPLIT_LIMIT = 16;
+
     /** Describes a segment file that was not converted from a Parquet file. */
     SourceFile(Path path, FileIndex index) {
-        this(path, index, List.of(), 0, List.of());
+        this(path, index.file(), () -> index, List.of(), 0, List.of());
     }
 
     /** Reads the whole Parquet file, to verify its page CRCs and to compute its checksums. */
@@ -56,7 +73,12 @@ record SourceFile(
                     .map(column -> new ColumnUnit(column.getKey(), column.getValue(), name))
                     .toList();
             return new SourceFile(
-                    path, index, parquet.columnNames(), index.file().id(), units);
+                    path,
+                    index.file(),
+                    compressIndex(index),
+                    parquet.columnNames(),
+                    index.file().id(),
+                    units);
         } catch (IOException | RuntimeException e) {
             throw DataFile.createReadError(name, e);
         }
@@ -71,15 +93,20 @@ record SourceFile(
         }
     }
 
-    DataFile file() {
-        return index.file();
+    FileIndex index() {
+        FileIndex index = cachedIndex.get();
+        return new FileIndex(file, index.layout(), index.segment(), index.statistics());
     }
 
-    /** Writes the rows of this Parquet file to a new segment file at {@code target}. */
+    /** Writes the rows of this Parquet file to a new segment file at {@code target}, and its index beside it. */
     SourceFile convert(List<String> clusteringKey, Path target) throws IOException {
+        FileIndex converted = ParquetConverter.convertFile(path, index(), clusteringKey, target);
+        Path indexPath =
+                Files.write(target.resolveSibling(target.getFileName() + ".index"), MetadataCodec.encode(converted));
         return new SourceFile(
                 target,
-                ParquetConverter.convertFile(path, index, clusteringKey, target),
+                converted.file(),
+                cacheIndex(converted, MoreFiles.asByteSource(indexPath)),
                 columnNames,
                 sourceFileId,
                 durationUnits);
@@ -89,33 +116,36 @@ record SourceFile(
     SourceFile withSalt(long salt) {
         DataFile salted =
                 new DataFile(Hashing.combine(file().id(), salt), file().name(), file().size(), file().blockChecksums());
-        return salt == 0
-                ? this
-                : new SourceFile(
-                        path,
-                        new FileIndex(salted, index.layout(), index.segment(), index.statistics()),
-                        columnNames,
-                        sourceFileId,
-                        durationUnits);
+        return salt == 0 ? this : new SourceFile(path, salted, cachedIndex, columnNames, sourceFileId, durationUnits);
     }
 
-    /** Returns views of this Parquet file that each have consecutive splits with about {@code rowCount} rows, or more. */
+    /**
+     * Returns views of this Parquet file that each have consecutive splits with about {@code rowCount} rows or more, unless
+     * those exceed {@link #MAX_SLICE_CHUNK_COUNT}.
+     */
     List<SourceFile> slice(long rowCount) {
-        ParquetLayout layout = requireNonNull(index.layout());
+        ParquetLayout layout = requireNonNull(index().layout());
         int splitCount = layout.splits().size();
+        int splitLimit = Math.max(
+                MIN_SLICE_SPLIT_LIMIT,
+                MAX_SLICE_CHUNK_COUNT / Math.max(1, layout.columns().size()));
         long sliceCount = Math.clamp(
                 layout.splits().stream()
                                 .mapToLong(ParquetLayout.SplitLayout::rowCount)
                                 .sum()
                         / rowCount,
-                1,
-                Math.max(1, splitCount));
+                Math.ceilDiv(splitCount, splitLimit),
+                splitCount);
+        if (sliceCount <= 1) {
+            return List.of(this);
+        }
         return LongStream.range(0, sliceCount)
                 .mapToObj(slice -> layout.splits().subList((int) (slice * splitCount / sliceCount), (int)
                         ((slice + 1) * splitCount / sliceCount)))
                 .map(splits -> new SourceFile(
                         path,
-                        new FileIndex(file(), new ParquetLayout(layout.columns(), splits), null, null),
+                        file,
+                        compressIndex(new FileIndex(file, new ParquetLayout(layout.columns(), splits), null, null)),
                         columnNames,
                         sourceFileId,
                         durationUnits))
@@ -126,7 +156,7 @@ record SourceFile(
     SchemaMerger.FileSchema describeSchema(Map<String, Type> partitionTypes) {
         Map<String, @Nullable Type> types = new LinkedHashMap<>();
         columnNames.forEach(name -> types.put(name, null));
-        index.listColumns().forEach(column -> types.put(column.name(), column.type()));
+        index().listColumns().forEach(column -> types.put(column.name(), column.type()));
         for (String name : Partitions.parseValues(file().name()).keySet()) {
             if (SchemaMerger.findName(columnNames, name).isEmpty()) {
                 types.put(name, partitionTypes.get(name));
@@ -137,6 +167,7 @@ record SourceFile(
 
     /** Returns the file's entry in a table with {@code columns}, assigned to no worker. */
     Manifest.Entry createEntry(List<Column> columns, double samplingRate) {
+        FileIndex index = index();
         return FileSample.addSample(index.createEntry(columns), samplingRate, key -> index.sampleSplit(key, columns));
     }
 
@@ -152,12 +183,32 @@ record SourceFile(
     }
 
     List<Vector> readSplit(int splitIndex, List<Column> columns, MemoryContext memory) {
-        return ParquetConverter.readSplit(path, index, splitIndex, columns, memory)
+        return ParquetConverter.readSplit(path, index(), splitIndex, columns, memory)
                 .columns();
+    }
+
+    private static Supplier<FileIndex> compressIndex(FileIndex index) {
+        try {
+            return cacheIndex(index, ByteSource.wrap(MetadataCodec.encode(index)));
+        } catch (IOException e) {
+            throw DataFile.createReadError(index.file().name(), e);
+        }
+    }
+
+    private static Supplier<FileIndex> cacheIndex(FileIndex index, ByteSource encoded) {
+        String name = index.file().name();
+        return MetadataCache.FILE_INDEXES.register(index, () -> {
+            try {
+                return MetadataCodec.decode(encoded.read(), FileIndex.class);
+            } catch (IOException e) {
+                throw DataFile.createReadError(name, e);
+            }
+        });
     }
 
     /** Reads the column of a Parquet file, because its own statistics are not verified. */
     private ChunkStatistics computeStatistics(Column column) {
+        FileIndex index = index();
         List<ChunkStatistics> splits = new ArrayList<>();
         for (int splitIndex = 0; splitIndex < index.getSplitCount(); splitIndex++) {
             try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {

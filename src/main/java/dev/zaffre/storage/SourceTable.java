@@ -175,7 +175,8 @@ public final class SourceTable {
 
     /** Returns the manifest of {@link #getFiles}, without workers, for a table that has {@code tableSplitCount} other splits. */
     Manifest createManifest(long tableSplitCount) {
-        List<Manifest.Entry> entries = createEntries(FileSample.computeRate(tableSplitCount + splits.size()));
+        List<Manifest.Entry> entries =
+                createEntries(FileSample.computeRate(tableSplitCount + splits.size(), typesByName.size()));
         return Manifest.of(computeSchema(entries), 1, entries).withDurationUnits(durationUnits);
     }
 

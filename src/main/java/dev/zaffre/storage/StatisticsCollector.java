@@ -41,10 +41,12 @@ final class StatisticsCollector {
     /** Returns the manifest with its sample, for a table that has {@code tableSplitCount} other splits. */
     Manifest addSample(long tableSplitCount) {
         List<Manifest.Entry> entries = manifest.entries();
-        double rate = FileSample.computeRate(tableSplitCount
-                + entries.stream()
-                        .mapToLong(entry -> entry.splitRowCounts().size())
-                        .sum());
+        double rate = FileSample.computeRate(
+                tableSplitCount
+                        + entries.stream()
+                                .mapToLong(entry -> entry.splitRowCounts().size())
+                                .sum(),
+                columns.size());
         Map<String, List<SplitKey>> keysByWorkerId = entries.stream()
                 .flatMap(entry -> FileSample.selectSplits(entry, rate).stream())
                 .collect(Collectors.groupingBy(key -> getHolderId(key.fileId())));

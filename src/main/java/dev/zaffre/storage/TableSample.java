@@ -21,7 +21,8 @@ final class TableSample {
     private final long minRowCount;
 
     TableSample(ManifestIndex table, int splitCount) {
-        double maxRate = FileSample.computeRate(splitCount);
+        double maxRate = FileSample.computeRate(
+                splitCount, table.getManifest().schema().columns().size());
         DoubleStream.Builder counts = DoubleStream.builder();
         List<Map<String, ChunkStatistics>> statistics = new ArrayList<>();
         for (PartIndex part : table.getParts()) {

@@ -1,6 +1,7 @@
 package dev.zaffre.worker;
 
 import dev.zaffre.broadcast.cache.UnreachableSourceException;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
@@ -15,6 +16,7 @@ import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.exchange.RetainedOutputs;
 import dev.zaffre.exchange.SendMode;
+import dev.zaffre.storage.manifest.MetadataCache;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.TransportException;
@@ -48,9 +50,12 @@ final class WorkerAttempt {
         peers = new AttemptPeers(start.attemptId(), coordinator.getConnection(), services.monitor());
         view = coordinator.getView(start.viewId());
         tree = view.thenApply(members -> forwardStart(spec, members));
-        Executor executor = selectExecutor(spec);
+        boolean readsIndexes = MetadataCache.FILE_INDEXES.hasEvicted();
+        Executor executor = selectExecutor(spec, readsIndexes);
         tasks = tree.thenComposeAsync(
-                _ -> startTasks(decodeSpec(spec), view.join(), isLarge(spec) ? executor : Runnable::run), executor);
+                _ -> startTasks(
+                        decodeSpec(spec), view.join(), isLarge(spec) || readsIndexes ? executor : Runnable::run),
+                executor);
         var _ = tasks.exceptionally(failure -> {
             acknowledgement.completeExceptionally(failure);
             return null;
@@ -105,9 +110,13 @@ final class WorkerAttempt {
         return spec.length >= LargePlans.MIN_ENCODED_SIZE;
     }
 
-    private Executor selectExecutor(byte[] spec) {
+    /** With {@code readsIndexes}, pruning may block for the disk, which a network thread must not. */
+    private Executor selectExecutor(byte[] spec, boolean readsIndexes) {
         if (isLarge(spec)) {
             return services.largePlans().getExecutor();
+        }
+        if (readsIndexes) {
+            return BlockingTasks::start;
         }
         // A batch of starts leaves for the children before any of its tasks competes for this worker's CPU.
         return start.batched() ? parent.getEventLoop() : Runnable::run;

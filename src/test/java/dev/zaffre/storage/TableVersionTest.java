@@ -91,7 +91,8 @@ class TableVersionTest {
                 .mapToObj(TableVersionTest::createShard)
                 .toList();
         Manifest manifest = new ShardMerger(WORKER_IDS, shards).mergeShards(CopySets.withoutRacks(WORKER_IDS), 2);
-        double rate = FileSample.computeRate(WORKER_COUNT * DAY_COUNT);
+        double rate = FileSample.computeRate(
+                WORKER_COUNT * DAY_COUNT, manifest.schema().columns().size());
         return manifest.withEntries(manifest.entries().stream()
                 .map(entry -> FileSample.addSample(
                         entry,

@@ -41,7 +41,7 @@ public final class SegmentWriter implements AutoCloseable {
     public static final int MAX_SPLIT_ROW_COUNT = 1 << 17;
 
     /** The limit of a split's decoded values, which bounds the memory of a scan's task. */
-    private static final long MAX_SPLIT_SIZE = 24 << 20;
+    static final long MAX_SPLIT_SIZE = 24 << 20;
 
     static final long MAX_RUN_SIZE = 128 << 20;
 

@@ -30,6 +30,9 @@ public record FileIndex(
         @Nullable ParquetLayout layout,
         @Nullable SegmentLayout segment,
         @Nullable List<List<ChunkStatistics>> statistics) {
+    /** The heap of the objects that describe a column, a split or a chunk's location. */
+    private static final long ENTRY_HEAP_BYTES = 112;
+
     /** Returns whether equal values of the two types have equal words in a vector. */
     public static boolean haveSameRepresentation(Type first, Type second) {
         return first.getLayout() == second.getLayout()
@@ -57,6 +60,16 @@ public record FileIndex(
         return segment != null
                 ? segment.splits().get(splitIndex).rowCount()
                 : requireNonNull(layout).splits().get(splitIndex).rowCount();
+    }
+
+    long estimateHeapBytes() {
+        long statisticsBytes = statistics == null
+                ? 0
+                : statistics.stream()
+                        .flatMap(List::stream)
+                        .mapToLong(ChunkStatistics::estimateHeapBytes)
+                        .sum();
+        return ENTRY_HEAP_BYTES * (getSplitCount() + 1) * (listColumns().size() + 1) + statisticsBytes;
     }
 
     /** Returns the file's column that has the values of a table's {@code column} in a split, or -1 for {@link #getConstant}. */

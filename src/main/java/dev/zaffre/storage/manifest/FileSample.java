@@ -19,9 +19,18 @@ public record FileSample(double rate, List<SampledSplit> splits) {
 
     static final FileSample EMPTY = new FileSample(0, List.of());
 
-    /** Returns the rate for the files of a table with {@code splitCount} splits. */
-    public static double computeRate(long splitCount) {
-        return Math.min(1, (double) TABLE_SAMPLE_SIZE / (double) splitCount);
+    /** A table with more columns has a smaller sample, because a coordinator holds each column's statistics on the heap. */
+    private static final double MAX_FULL_SAMPLE_COLUMN_COUNT = 24;
+
+    private static final int MIN_TABLE_SAMPLE_SIZE = 32;
+
+    /** Returns the rate for the files of a table with {@code splitCount} splits and {@code columnCount} columns. */
+    public static double computeRate(long splitCount, int columnCount) {
+        double sampleSize = Math.clamp(
+                TABLE_SAMPLE_SIZE * Math.pow(MAX_FULL_SAMPLE_COLUMN_COUNT / columnCount, 2),
+                MIN_TABLE_SAMPLE_SIZE,
+                TABLE_SAMPLE_SIZE);
+        return Math.min(1, sampleSize / (double) splitCount);
     }
 
     /** Selects by a hash, because a fixed stride could select the same date in every shard. */

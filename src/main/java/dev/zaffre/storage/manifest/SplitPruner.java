@@ -14,12 +14,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Finds the splits of a list in which the statistics allow a filter to be true. Thread-safe. */
 public final class SplitPruner {
     private final int splitCount;
     private final Function<Column, List<ChunkStatistics>> listStatistics;
-    private final Map<Column, ZoneMap> zoneMaps = new ConcurrentHashMap<>();
+    private final Map<Column, Supplier<ZoneMap>> zoneMaps = new ConcurrentHashMap<>();
 
     /** {@code listStatistics} returns the statistics of a column in each of the {@code splitCount} splits. */
     public SplitPruner(int splitCount, Function<Column, List<ChunkStatistics>> listStatistics) {
@@ -73,7 +74,8 @@ public final class SplitPruner {
                 || !operands.stream().allMatch(Literal.class::isInstance)) {
             return;
         }
-        ZoneMap zones = zoneMaps.computeIfAbsent(columns.get(column.index()), this::createZoneMap);
+        ZoneMap zones = zoneMaps.computeIfAbsent(columns.get(column.index()), this::registerZoneMap)
+                .get();
         switch (function) {
             case IS_NULL -> zones.retainNulls(candidates);
             case IS_NOT_NULL -> zones.retainRanks(0, Integer.MAX_VALUE, candidates);
@@ -109,7 +111,7 @@ public final class SplitPruner {
                 .toArray();
     }
 
-    private ZoneMap createZoneMap(Column column) {
-        return new ZoneMap(column.type(), listStatistics.apply(column));
+    private Supplier<ZoneMap> registerZoneMap(Column column) {
+        return MetadataCache.ZONE_MAPS.register(() -> new ZoneMap(column.type(), listStatistics.apply(column)));
     }
 }

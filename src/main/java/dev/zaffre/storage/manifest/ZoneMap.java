@@ -21,6 +21,9 @@ final class ZoneMap {
     private static final int BELOW_ALL = -1;
     private static final int ABOVE_ALL = Integer.MAX_VALUE;
 
+    /** The heap of the largest bound. */
+    private static final long OBJECT_HEAP_BYTES = 72;
+
     private final Object[] bounds;
     private final int[] minimums;
     private final int[] maximums;
@@ -41,6 +44,10 @@ final class ZoneMap {
             maximums[id] = split.mayHaveValues() ? ranksByText.getOrDefault(split.maximum(), ABOVE_ALL) : BELOW_ALL;
             splitsWithNulls.set(id, split.mayHaveNulls());
         }
+    }
+
+    long estimateHeapBytes() {
+        return OBJECT_HEAP_BYTES * (bounds.length + 4) + 2L * Integer.BYTES * minimums.length;
     }
 
     int findRank(Object value) {

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.parquet;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
@@ -25,6 +26,13 @@ public record ChunkStatistics(
 
     public static Map<String, ChunkStatistics> createUnknown(Set<String> columnNames) {
         return Maps.toMap(columnNames, _ -> UNKNOWN);
+    }
+
+    /** Returns the heap of this record and its two strings. */
+    public long estimateHeapBytes() {
+        return 104L
+                + Strings.nullToEmpty(minimum).length()
+                + Strings.nullToEmpty(maximum).length();
     }
 
     /** Returns the type of the bounds of a column. A truncated bound of a VARCHAR may not be valid UTF-8. */

@@ -4,7 +4,10 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
@@ -20,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
@@ -41,6 +45,16 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
     /** The limit where a split follows the rows of a large page. */
     private static final int MAX_LARGE_SPLIT_ROW_COUNT = 1 << 21;
 
+    /** The limit of the decoded words of such a split. */
+    private static final long MAX_LARGE_SPLIT_SIZE = 256 << 20;
+
+    /** A decoded footer and its page headers take about ten times this on the heap. */
+    private static final int MAX_FOOTER_SIZE =
+            Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 24);
+
+    /** Shared by the footers that a process decodes at the same time. */
+    private static final Semaphore FREE_FOOTER_BYTES = new Semaphore(MAX_FOOTER_SIZE, true);
+
     public static MemorySegment mapFile(Path path, Arena arena) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
@@ -49,7 +63,22 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
 
     /** Parses {@code file} and verifies its page CRCs. Malformed input may also cause an unchecked exception. */
     public static ParquetFile parse(MemorySegment file) throws IOException {
-        FileMetaData footer = readFooter(file);
+        int footerSize = (int) (file.byteSize() - 8 - findFooterOffset(file));
+        if (footerSize > MAX_FOOTER_SIZE) {
+            throw new ZaffreException(
+                    ErrorCode.UNSUPPORTED,
+                    "its footer has %d bytes, but the Java heap allows %d; write larger row groups or several files"
+                            .formatted(footerSize, MAX_FOOTER_SIZE));
+        }
+        FREE_FOOTER_BYTES.acquireUninterruptibly(footerSize);
+        try {
+            return parseRowGroups(file, readFooter(file));
+        } finally {
+            FREE_FOOTER_BYTES.release(footerSize);
+        }
+    }
+
+    private static ParquetFile parseRowGroups(MemorySegment file, FileMetaData footer) throws IOException {
         List<Field> allFields = SchemaConverter.convertSchema(footer.getSchema());
         List<String> columnNames = allFields.stream().map(Field::name).toList();
         if (new HashSet<>(columnNames).size() != columnNames.size()) {
@@ -143,10 +172,13 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
         if (rowCount < 0 || rowCount > Integer.MAX_VALUE) {
             throw new IOException("a row group has the invalid row count " + rowCount);
         }
-        long rowSize = Math.max(1, rowGroup.getTotal_byte_size() / rowCount);
+        // A decoded value takes at least one word, however well it is encoded.
+        long minRowSize = (long) Long.BYTES * Math.max(1, chunks.size());
+        long rowSize = Math.max(minRowSize, rowGroup.getTotal_byte_size() / rowCount);
+        long maxLargeRowCount = Math.min(MAX_LARGE_SPLIT_SIZE / minRowSize, MAX_LARGE_SPLIT_ROW_COUNT);
         long maxRowCount = Math.clamp(MAX_SPLIT_SIZE / rowSize, 1, MAX_SPLIT_ROW_COUNT);
         for (ChunkPages chunk : chunks) {
-            maxRowCount = Math.max(maxRowCount, Math.min(chunk.getLargePageRowCount(), MAX_LARGE_SPLIT_ROW_COUNT));
+            maxRowCount = Math.max(maxRowCount, Math.min(chunk.getLargePageRowCount(), maxLargeRowCount));
         }
         long splitCount = Math.ceilDiv(rowCount, maxRowCount);
         List<SplitLayout> splits = new ArrayList<>();

@@ -158,7 +158,7 @@ public final class FileStore {
     }
 
     private LocalFile createFile(FileIndex index) {
-        return new LocalFile(index, getPath(index.file().id()), this::withdrawFile);
+        return new LocalFile(index, directory, this::withdrawFile);
     }
 
     private Path getPath(long fileId) {

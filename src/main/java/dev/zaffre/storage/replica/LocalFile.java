@@ -6,35 +6,59 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.IoErrors;
+import dev.zaffre.storage.manifest.MetadataCache;
+import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.segment.ByteSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A worker's copy of a data file. Thread-safe. */
 public final class LocalFile {
     private static final int VERIFICATION_BUFFER_SIZE = 4 * DataFile.BLOCK_SIZE;
 
-    private final FileIndex index;
+    /** Bounds the heap of the indexes that are being decoded. */
+    private static final Semaphore INDEX_READ_PERMITS = new Semaphore(4, true);
+
+    private final DataFile file;
+    private final int[] splitRowCounts;
+    private final Supplier<FileIndex> cachedIndex;
     private final Path path;
     private final BiConsumer<LocalFile, IOException> failureListener;
 
-    LocalFile(FileIndex index, Path path, BiConsumer<LocalFile, IOException> failureListener) {
-        this.index = index;
-        this.path = path;
+    LocalFile(FileIndex index, StorageDirectory directory, BiConsumer<LocalFile, IOException> failureListener) {
+        file = index.file();
+        splitRowCounts = IntStream.range(0, index.getSplitCount())
+                .map(index::getRowCount)
+                .toArray();
+        path = directory.resolve(StorageDirectory.getDataName(file.id()));
         this.failureListener = failureListener;
+        cachedIndex = MetadataCache.FILE_INDEXES.register(index, () -> readIndex(directory));
     }
 
     public DataFile getFile() {
-        return index.file();
+        return file;
     }
 
+    public int getSplitCount() {
+        return splitRowCounts.length;
+    }
+
+    public int getRowCount(int splitIndex) {
+        return splitRowCounts[splitIndex];
+    }
+
+    /** Blocks for the disk unless the index is cached. If it is missing or damaged, the copy is withdrawn before this throws. */
     public FileIndex getIndex() {
-        return index;
+        return cachedIndex.get();
     }
 
     public Path getPath() {
@@ -66,6 +90,24 @@ public final class LocalFile {
                 readBlocks(channel, offset, buffer.asSlice(0, Math.min(buffer.byteSize(), size - offset)));
             }
         }
+    }
+
+    private FileIndex readIndex(StorageDirectory directory) {
+        FileIndex index;
+        INDEX_READ_PERMITS.acquireUninterruptibly();
+        try {
+            index = directory.readIndex(file.id());
+        } catch (UncheckedIOException e) {
+            throw new ZaffreException(ErrorCode.DISK_FULL, String.valueOf(e.getMessage()), e);
+        } finally {
+            INDEX_READ_PERMITS.release();
+        }
+        if (index == null) {
+            String message = "the index of the copy " + path + " is missing or damaged";
+            failureListener.accept(this, new IOException(message));
+            throw DataFile.createReadError(file.name(), new ZaffreException(ErrorCode.DATA_UNAVAILABLE, message));
+        }
+        return index;
     }
 
     private void readBlocks(FileChannel channel, long offset, MemorySegment blocks) throws IOException {

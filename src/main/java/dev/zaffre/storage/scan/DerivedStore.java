@@ -120,7 +120,7 @@ public final class DerivedStore implements AutoCloseable {
         return new Slot(
                 getDirectory(family).resolve(HexFormat.of().toHexDigits(split.getFileId())),
                 split.indexInFile(),
-                split.file().getIndex().getSplitCount(),
+                split.file().getSplitCount(),
                 new ChunkKey(split.getFileId(), split.indexInFile(), family).computeHash());
     }
 

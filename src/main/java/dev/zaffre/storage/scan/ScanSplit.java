@@ -15,7 +15,7 @@ public record ScanSplit(int id, LocalFile file, int indexInFile) {
     }
 
     int getRowCount() {
-        return file.getIndex().getRowCount(indexInFile);
+        return file.getRowCount(indexInFile);
     }
 
     /** Returns whether the file's index shows that {@code column} is within {@code range} in every row. */
