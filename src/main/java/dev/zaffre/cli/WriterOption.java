@@ -11,7 +11,9 @@ import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.TableAdministration;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.SilenceTimer;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportException;
 import dev.zaffre.transport.tls.TlsSettings;
@@ -32,6 +34,13 @@ import picocli.CommandLine.Option;
 final class WriterOption {
     /** A change copies files, and a lost coordinator ends the call earlier, by its connection. */
     private static final Duration CHANGE_TIMEOUT = Duration.ofDays(1);
+
+    static final int PINGS_PER_TIMEOUT = 20;
+
+    /** It needs no handler, because the error for an unknown request is a response too. */
+    static final RequestType<Empty, Empty> PING = new RequestType<>("cli.ping", Empty.class, Empty.class);
+
+    Duration silenceTimeout = Duration.ofSeconds(20);
 
     @Option(names = "--state-dir", paramLabel = "DIR", description = "A local cluster; replaces --coordinator.")
     @Nullable
@@ -80,7 +89,12 @@ final class WriterOption {
                 List.of(),
                 createConfiguration());
         try (Transport transport = new Transport(options, new Metrics())) {
-            return startCall.apply(transport.connect(address)).join();
+            Connection connection = transport.connect(address);
+            // A coordinator that is paused, cut off or without power does not close the connection.
+            SilenceTimer.start(connection, silenceTimeout.dividedBy(PINGS_PER_TIMEOUT), silenceTimeout, _ -> {
+                var _ = connection.call(PING, Empty.INSTANCE, silenceTimeout);
+            });
+            return startCall.apply(connection).join();
         }
     }
 
