@@ -25,7 +25,8 @@ final class RetryPolicy {
     private static final Duration HEALTHY_RUN_TIME = Duration.ofSeconds(15);
 
     private static final int MIN_ATTEMPT_COUNT = 4;
-    private static final int MAX_CORRUPTION_COUNT = 3;
+    private static final int MIN_CORRUPTION_COUNT = 3;
+    private static final int MAX_CORRUPTION_COUNT = 256;
     private static final int MAX_RESCHEDULE_COUNT = 2;
 
     /** Each failure may take the store's timeout, and a query must fail within 30 s if the store is down. */
@@ -45,6 +46,7 @@ final class RetryPolicy {
 
     private int failureCount;
     private int corruptionCount;
+    private Duration corruptionTime = Duration.ZERO;
     private @Nullable ZaffreException corruption;
     private int rescheduleCount;
     private int lookupRetryCount;
@@ -110,11 +112,17 @@ final class RetryPolicy {
         if (code == ErrorCode.BUSY) {
             return handleRejection();
         }
-        if ((code == ErrorCode.DISK_FULL || code == ErrorCode.LOOKUP_FAILED) && tryAvoidWorker(failure, workerId)) {
+        if (code == ErrorCode.DATA_CORRUPT) {
+            corruption = failure;
+        } else if (code == ErrorCode.DATA_UNAVAILABLE && workerId == null && corruption != null) {
+            // The placement has found no replica of a file.
+            throw corruption;
+        }
+        if (isWorkerFault(failure) && code != ErrorCode.WORKER_LOST && tryAvoidWorker(failure, workerId)) {
             return Duration.ZERO;
         }
         if (waitsForOutages && code == ErrorCode.DATA_CORRUPT) {
-            return handleCorruption(failure);
+            return handleCorruption(failure, runTime);
         }
         if (waitsForOutages && (code == ErrorCode.DATA_UNAVAILABLE || code == ErrorCode.WORKER_LOST)) {
             return handleOutage(failure, runTime);
@@ -142,19 +150,21 @@ final class RetryPolicy {
         return Duration.ZERO;
     }
 
-    /** A worker withdraws a damaged copy before it reports it, so the next attempt reads a replica. */
-    private Duration handleCorruption(ZaffreException failure) {
-        corruption = failure;
-        if (++corruptionCount >= MAX_CORRUPTION_COUNT) {
+    /**
+     * An avoided worker still scans the files that no better one holds. It withdraws a damaged copy before it reports it, so each
+     * attempt has fewer to find. The limits end a query that reads damaged data on every attempt, as from spill files.
+     */
+    private Duration handleCorruption(ZaffreException failure, Duration runTime) {
+        corruptionTime = corruptionTime.plus(runTime);
+        if (++corruptionCount
+                >= (corruptionTime.compareTo(MAX_OUTAGE) > 0 ? MIN_CORRUPTION_COUNT : MAX_CORRUPTION_COUNT)) {
             throw failure;
         }
         return Duration.ZERO;
     }
 
     private Duration handleOutage(ZaffreException failure, Duration runTime) {
-        if (corruption != null && failure.getCode() == ErrorCode.DATA_UNAVAILABLE) {
-            throw corruption;
-        }
+
         if (detectNewFault() || failureCount == 0 || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
             outageStartNanos = clock.getAsLong();
             outageTime = Duration.ZERO;

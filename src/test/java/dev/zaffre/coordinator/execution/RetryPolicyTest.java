@@ -93,6 +93,29 @@ class RetryPolicyTest {
                 .isSameAs(failure);
     }
 
+    @ParameterizedTest
+    @CsvSource({"DATA_CORRUPT, true", "DATA_CORRUPT, false", "DATA_UNAVAILABLE, true", "DATA_UNAVAILABLE, false"})
+    void aWorkerWithADamagedOrMissingCopyIsAvoided(ErrorCode code, boolean waitsForOutages) {
+        RetryPolicy stagePolicy = new RetryPolicy(System::nanoTime, waitsForOutages);
+
+        assertThat(stagePolicy.getBackoff(new ZaffreException(code, "a.parquet"), "worker-0", SHORT_RUN_TIME))
+                .isZero();
+        assertThat(stagePolicy.getFaultyWorkerIds()).containsExactly("worker-0");
+    }
+
+    @Test
+    void damagedCopiesFailAQueryOnceAFileHasNoReplica() {
+        ZaffreException corruption = new ZaffreException(ErrorCode.DATA_CORRUPT, "Checksum mismatch");
+        ZaffreException absence = new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No copy");
+        for (int attempt = 0; attempt < 10; attempt++) {
+            policy.getBackoff(corruption, "worker-0", Duration.ZERO);
+            policy.getBackoff(absence, "worker-0", Duration.ZERO);
+        }
+
+        assertThatThrownBy(() -> policy.getBackoff(absence, null, Duration.ZERO))
+                .isSameAs(corruption);
+    }
+
     @Test
     void backupsAndRetriesShareOneLimitForFailedLookups() {
         ZaffreException failure = new ZaffreException(ErrorCode.LOOKUP_FAILED, "No response");
