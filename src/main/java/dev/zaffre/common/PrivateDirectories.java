@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Directories whose files hold users' data. */
 public final class PrivateDirectories {
-    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+    static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
     private PrivateDirectories() {}
 

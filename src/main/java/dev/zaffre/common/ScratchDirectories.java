@@ -4,10 +4,23 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** Directories whose files are of no use once their process has ended. */
 public final class ScratchDirectories {
     private ScratchDirectories() {}
+
+    /** Creates {@code directory} again if it was deleted, as to free disk space, and returns it. */
+    public static Path restoreDirectory(Path directory) {
+        if (Files.notExists(directory)) {
+            try {
+                Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(PrivateDirectories.OWNER_ONLY));
+            } catch (IOException _) {
+                // Another thread has created it, or the caller's file operation reports the cause.
+            }
+        }
+        return directory;
+    }
 
     /** Creates {@code directory}, deletes the files matching {@code glob} that an earlier process left, and returns it. */
     public static Path prepareDirectory(Path directory, String glob) {

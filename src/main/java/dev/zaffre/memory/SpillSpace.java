@@ -2,6 +2,7 @@ package dev.zaffre.memory;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
@@ -45,7 +46,7 @@ public final class SpillSpace {
     }
 
     private long getAvailableDiskBytes() {
-        return directory.toFile().getUsableSpace()
+        return ScratchDirectories.restoreDirectory(directory).toFile().getUsableSpace()
                 - Math.min(MIN_FREE_BYTES, directory.toFile().getTotalSpace() / 10);
     }
 

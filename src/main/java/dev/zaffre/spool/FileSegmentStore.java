@@ -27,6 +27,7 @@ final class FileSegmentStore implements SegmentStore {
 
     @Override
     public void writeSegment(long segmentId, Buffer bytes) throws IOException {
+        var _ = ScratchDirectories.restoreDirectory(directory);
         try (FileChannel file =
                 FileChannel.open(getPath(segmentId), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             FileChannels.writeFully(file, bytes.asByteBuffer());

@@ -3,6 +3,7 @@ package dev.zaffre.broadcast;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -92,6 +93,15 @@ class ImageDiskTest {
 
         verifyJoins(table.createSpec(KEY), cluster.workers);
         assertThat(cluster.sumMetric("builds")).isEqualTo(2);
+    }
+
+    @Test
+    void deletedDirectoriesAreCreatedAgain() throws IOException {
+        for (Worker worker : cluster.workers) {
+            MoreFiles.deleteRecursively(worker.directory());
+        }
+
+        verifyJoins(table.createSpec(KEY), cluster.workers);
     }
 
     /** Uses a new coordinator, which has to find the sections on the workers. */

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
@@ -269,6 +270,6 @@ public final class SectionFile implements AutoCloseable {
     }
 
     private static Path createPath(Path directory) throws IOException {
-        return Files.createTempFile(directory, "section-", "");
+        return Files.createTempFile(ScratchDirectories.restoreDirectory(directory), "section-", "");
     }
 }

@@ -41,6 +41,7 @@ public final class FrameQueue implements AutoCloseable {
     private final SpillChannel channel;
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private long residentBytes;
+    private boolean hasWriteFailed;
     private @Nullable Transfer transfer;
 
     public FrameQueue(OperatorContext context) {
@@ -110,7 +111,7 @@ public final class FrameQueue implements AutoCloseable {
                 freeFrame(entry);
             }
         }
-        if (written.isEmpty() || !channel.hasRoomFor(byteCount)) {
+        if (written.isEmpty() || hasWriteFailed || !channel.hasRoomFor(byteCount)) {
             return false;
         }
         startWrite(written.reversed());
@@ -132,7 +133,18 @@ public final class FrameQueue implements AutoCloseable {
         }
         List<Buffer> frames =
                 written.stream().map(entry -> requireNonNull(entry.bytes)).toList();
-        transfer = new Transfer(channel.startWrite(frames), () -> written.forEach(this::freeFrame));
+        CompletableFuture<Boolean> outcome = channel.startWrite(frames).handle((_, failure) -> failure == null);
+        transfer = new Transfer(outcome, () -> completeWrite(written, outcome.join()));
+    }
+
+    /** After a failed write, the frames stay in memory, as they do on a disk without free space. */
+    private void completeWrite(List<Entry> written, boolean hasSucceeded) {
+        if (hasSucceeded) {
+            written.forEach(this::freeFrame);
+        } else {
+            hasWriteFailed = true;
+            written.forEach(entry -> entry.position = NOT_WRITTEN);
+        }
     }
 
     private Buffer allocateFrame(long size) {

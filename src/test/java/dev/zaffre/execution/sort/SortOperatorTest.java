@@ -111,9 +111,9 @@ final class SortOperatorTest {
 
     @Test
     void failsWhenItCannotSpill(@TempDir Path directory) {
-        try (OperatorHarness harness = SpillHarness.createStarvedHarness(4096, directory.resolve("missing"))) {
+        try (OperatorHarness harness = SpillHarness.createStarvedHarness(4096, directory.resolve("missing/spill"))) {
             assertThatThrownBy(() -> harness.run(createSource(TYPES, createRows(50_000)), createSort(Long.MAX_VALUE)))
-                    .hasMessageContaining("cannot spill to " + directory.resolve("missing"));
+                    .hasMessageContaining("cannot spill to " + directory.resolve("missing/spill"));
         }
     }
 

@@ -8,11 +8,17 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.testing.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class FrameQueueTest {
     @Property(tries = 10, seed = "1")
@@ -44,6 +50,37 @@ final class FrameQueueTest {
                         assertThat(frame).isEqualTo(expectedFrames.remove());
                     }
                 }
+            }
+        }
+    }
+
+    /** A regular file in place of the directory has free space, but no file can be created in it. */
+    @Test
+    void framesStayInMemoryIfTheirWriteFails(@TempDir Path directory) throws IOException {
+        assertThat(spillAndReadFrame(Files.createFile(directory.resolve("spill"))))
+                .isPositive();
+    }
+
+    @Test
+    void deletedSpillDirectoryIsCreatedAgain(@TempDir Path directory) {
+        assertThat(spillAndReadFrame(directory.resolve("spill"))).isZero();
+    }
+
+    /** Returns the memory in use after the spill. */
+    private static long spillAndReadFrame(Path spillDirectory) {
+        try (OperatorHarness harness = new OperatorHarness(16, 1 << 20, spillDirectory)) {
+            OperatorContext context = new OperatorContext(harness.getFragment());
+            Buffer frame = new BatchEncoder(harness.getFragment().memory())
+                    .encode(harness.createBatch(List.of(Type.VARCHAR), List.of(List.of("row"))));
+            try (SpillChannel _ = context.getSpillChannel();
+                    FrameQueue queue = new FrameQueue(context)) {
+                queue.add(frame);
+                Polling.waitUntil("the spill has ended", () -> !queue.spillFrames(0));
+                long usedBytes = context.getMemory().getUsedBytes();
+                Polling.waitUntil("the frame is loaded", () -> queue.loadFirst() == null);
+                byte[] actual = queue.removeFirst(FrameQueueTest::copyBytes);
+                assertThat(actual).isEqualTo(copyBytes(frame));
+                return usedBytes;
             }
         }
     }
