@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** An entry of a {@link SectionCache}, whose lock guards the fields that are neither private, final nor volatile, and {@link #ids}. */
 final class CachedSection {
     /** The opened form of a section, which is being loaded or is in memory, and the memory that it allocates. */
-    record View(CompletableFuture<Object> future, MemoryContext memory) {}
+    record View(
+            CompletableFuture<Object> future,
+            MemoryContext memory,
+            @Nullable ResidentCopy copy) {}
 
     private static final int MAX_ID_COUNT = 16;
 
@@ -133,6 +136,11 @@ final class CachedSection {
     boolean isDamaged() {
         SectionFile currentFile = file;
         return currentFile != null && currentFile.isDamaged();
+    }
+
+    /** Returns the size of the resident copy of a shared section, or 0. */
+    long getResidentBytes() {
+        return view != null && view.copy() != null && id.shared() ? id.size() : 0;
     }
 
     /** Returns the memory that a shared section occupies. */

@@ -22,6 +22,7 @@ final class FileMappings {
     private static final int O_RDWR = 2;
     private static final int PROT_READ_WRITE = 3;
     private static final int MAP_SHARED = 1;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
     private static final long MAP_FAILED = -1;
     private static final int MADV_DONTNEED = 4;
     private static final int EINTR = 4;
@@ -50,11 +51,7 @@ final class FileMappings {
             }
             try {
                 allocateBlocks(descriptor, size);
-                long address = (long) MMAP.invokeExact(0L, size, PROT_READ_WRITE, MAP_SHARED, descriptor, 0L);
-                if (address == MAP_FAILED) {
-                    throw new IOException("cannot map " + Units.formatSize(size));
-                }
-                return NativeMemory.ALL.asSlice(address, size);
+                return mapMemory(size, MAP_SHARED, descriptor);
             } finally {
                 CLOSE.invokeExact(descriptor);
             }
@@ -63,6 +60,11 @@ final class FileMappings {
         } catch (Throwable e) {
             throw new IllegalStateException("mmap failed", e);
         }
+    }
+
+    /** Maps {@code size} bytes without a file, until {@link #unmapFile}. */
+    static MemorySegment mapAnonymousMemory(long size) throws IOException {
+        return mapMemory(size, MAP_PRIVATE_ANONYMOUS, -1);
     }
 
     /** Removes the pages of {@code mapping} from this process. The file keeps their content. */
@@ -80,6 +82,19 @@ final class FileMappings {
         } catch (Throwable e) {
             throw new IllegalStateException("munmap failed", e);
         }
+    }
+
+    private static MemorySegment mapMemory(long size, int flags, int descriptor) throws IOException {
+        long address;
+        try {
+            address = (long) MMAP.invokeExact(0L, size, PROT_READ_WRITE, flags, descriptor, 0L);
+        } catch (Throwable e) {
+            throw new IllegalStateException("mmap failed", e);
+        }
+        if (address == MAP_FAILED) {
+            throw new IOException("cannot map " + Units.formatSize(size));
+        }
+        return NativeMemory.ALL.asSlice(address, size);
     }
 
     private static void allocateBlocks(int descriptor, long size) throws Throwable {

@@ -14,6 +14,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The sections on one worker, counted by reference. A section is a file, and is <em>loaded</em> while its pages are
  * verified and faulted in. Beyond the limits, idle shared sections are unloaded and then deleted, least recently used
- * first; those of outdated table versions are deleted regardless. Sections in use may exceed the limits:
- * their pages belong to the kernel's page cache, which reclaims them
+ * first; those of outdated table versions are deleted regardless. Queries read a {@link ResidentCopy}. Sections in use may exceed
+ * the limits, and are then read from their files, whose pages the kernel reclaims
  * under pressure. A query-scoped section is query memory while it is in use, and its file is deleted shortly after.
  */
 public final class SectionCache implements AutoCloseable {
@@ -98,6 +99,10 @@ public final class SectionCache implements AutoCloseable {
     @GuardedBy("this")
     private boolean isClosed;
 
+    /** The size of the resident copies of shared sections. */
+    @GuardedBy("this")
+    private long residentBytes;
+
     /** Creates a cache that knows the sections which an earlier process has saved in {@code directory}. */
     public SectionCache(
             Path directory, Limits limits, SectionDownloader downloader, SectionFormat format, Throttle throttle) {
@@ -155,11 +160,14 @@ public final class SectionCache implements AutoCloseable {
             section.lastUseMillis = System.currentTimeMillis();
         }
         if (section.view == null) {
-            View view = new View(new CompletableFuture<>(), pool.createContext());
+            boolean isResident = !id.shared() || id.size() <= limits.memoryBytes() - residentBytes;
+            View view =
+                    new View(new CompletableFuture<>(), pool.createContext(), isResident ? new ResidentCopy() : null);
             if (!id.shared() && section.leaseMemory == null) {
                 view.memory().addExternalBytes(id.size());
             }
             section.view = view;
+            residentBytes += section.getResidentBytes();
             BlockingTasks.start(() -> load(section, origin, view));
         }
         return new Reference(section, section.view.future());
@@ -227,6 +235,13 @@ public final class SectionCache implements AutoCloseable {
         long diskBytes = getDiskBytes();
         Set<CachedSection> currentSections = listVersions().findCurrentSections();
         for (CachedSection section : List.copyOf(sections.values())) {
+            if (section.referenceCount == 0
+                    && section.view != null
+                    && section.view.copy() == null
+                    && loadedBytes <= limits.memoryBytes()) {
+                // Its next load has room for a resident copy.
+                var _ = unload(section);
+            }
             if (!section.isIdle(nowNanos)) {
                 continue;
             }
@@ -315,10 +330,12 @@ public final class SectionCache implements AutoCloseable {
 
     private void load(CachedSection section, @Nullable SectionOrigin origin, View view) {
         try {
-            Buffer content = loader.fetchFile(section, origin).getBuffer();
+            SectionFile file = loader.fetchFile(section, origin);
+            Buffer content =
+                    view.copy() == null ? file.getBuffer() : view.copy().loadContent(file);
             view.future().complete(format.openSection(section.id, content, view.memory()));
             closeViewIfUnused(section);
-        } catch (RuntimeException | Error e) {
+        } catch (IOException | RuntimeException | Error e) {
             closeView(section);
             view.future().completeExceptionally(loader.convertFailure(e));
         }
@@ -424,6 +441,10 @@ public final class SectionCache implements AutoCloseable {
 
     private synchronized void closeView(CachedSection section) {
         if (section.view != null) {
+            residentBytes -= section.getResidentBytes();
+            if (section.view.copy() != null) {
+                section.view.copy().close();
+            }
             section.view.memory().close();
             section.view = null;
         }

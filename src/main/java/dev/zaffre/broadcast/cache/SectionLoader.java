@@ -6,6 +6,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -92,7 +93,7 @@ final class SectionLoader {
     }
 
     ZaffreException convertFailure(Throwable failure) {
-        return failure instanceof InternalError
+        return failure instanceof InternalError || failure instanceof IOException
                 ? SectionFile.createDiskException(directory, failure)
                 : ZaffreException.from(failure);
     }

@@ -22,7 +22,11 @@ public final class CacheNode implements SectionFormat, AutoCloseable {
     private final SectionCache cache;
 
     public CacheNode(Path directory) {
-        SectionCache.Limits limits = new SectionCache.Limits(1 << 30, 0, Duration.ZERO, Duration.ZERO);
+        this(directory, 1 << 30);
+    }
+
+    CacheNode(Path directory, long memoryLimit) {
+        SectionCache.Limits limits = new SectionCache.Limits(memoryLimit, 0, Duration.ZERO, Duration.ZERO);
         cache = new SectionCache(
                 directory, limits, new SectionDownloader(transport, receivedBytes), this, new Throttle(1));
         new SectionServer(transport, cache, sentBytes).registerHandlers();
