@@ -42,6 +42,8 @@ record BuildCluster(Transport transport, PlanRunner runner, Supplier<List<LiveWo
     }
 
     static boolean dependsOnBuilder(ZaffreException failure) {
-        return failure.getCode() == ErrorCode.WORKER_LOST || failure.getCode() == ErrorCode.DISK_FULL;
+        return failure instanceof BuilderFailure
+                || failure.getCode() == ErrorCode.WORKER_LOST
+                || failure.getCode() == ErrorCode.DISK_FULL;
     }
 }

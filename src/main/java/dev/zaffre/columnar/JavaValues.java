@@ -114,7 +114,8 @@ public final class JavaValues {
                 : toBigInteger(vector.getLow(row), vector.getHigh(row));
     }
 
-    private static byte[] getBytes(Vector vector, int row) {
+    /** Returns a copy of a string's bytes, which need not be UTF-8. */
+    public static byte[] getBytes(Vector vector, int row) {
         return NativeMemory.toArray(vector.getStringAddress(row), vector.getStringLength(row));
     }
 }

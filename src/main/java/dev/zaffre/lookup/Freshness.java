@@ -65,6 +65,10 @@ final class Freshness {
         return true;
     }
 
+    long getCreationNanos() {
+        return creationNanos;
+    }
+
     boolean isRetired() {
         return isRetired;
     }

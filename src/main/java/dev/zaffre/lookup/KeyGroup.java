@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.lookup.table.RowHeader;
@@ -38,7 +39,7 @@ final class KeyGroup {
         this.isInteractive = isInteractive;
         this.memory = memory;
         this.keys = new VectorBuilder(cache.getProjection().keyType(), memory);
-        this.rows = new RowBlock(cache.getFormat(), memory);
+        this.rows = RowBlock.createBounded(cache.getFormat(), memory);
     }
 
     long getId() {
@@ -64,6 +65,11 @@ final class KeyGroup {
 
     RowBlock getRows() {
         return rows;
+    }
+
+    /** Returns whether a batch still waits for keys of this group. */
+    boolean isAwaited() {
+        return !completion.isDone() && referenceCount.get() > 0;
     }
 
     /** Adds a reference, unless the group is already freed. */
@@ -108,7 +114,7 @@ final class KeyGroup {
 
     /** Stores the rows of {@code result} from {@code firstRow} on, and returns the keys that were not processed. */
     int[] storeRows(int[] keyIndexes, LookupResult result, int firstRow) {
-        if (!tryRetain()) {
+        if (completion.isDone() || !tryRetain()) {
             return NO_INDEXES;
         }
         try {
@@ -117,6 +123,10 @@ final class KeyGroup {
                 completion.complete(true);
             }
             return unprocessedIndexes;
+        } catch (ZaffreException e) {
+            // The other groups of the response may have room for their rows.
+            fail(e);
+            return NO_INDEXES;
         } finally {
             release();
         }

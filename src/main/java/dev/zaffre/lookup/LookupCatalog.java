@@ -52,6 +52,11 @@ public final class LookupCatalog implements AutoCloseable {
         return tables;
     }
 
+    /** Returns whether a known table has {@code name}, ignoring case. */
+    public boolean hasTable(String name) {
+        return tables.stream().anyMatch(table -> table.name().equalsIgnoreCase(name));
+    }
+
     public VersionChecker getVersionChecker() {
         return versionChecker;
     }

@@ -1,9 +1,13 @@
 package dev.zaffre.lookup;
 
+import com.google.common.collect.Iterables;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayDeque;
@@ -16,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins its input with a lookup table, in input order. Each batch is probed on arrival and then waits in a queue while
  * later batches are probed, so their round trips overlap. A batch that waits for nothing is not copied. Small batches
- * are merged before they are probed.
+ * are merged before they are probed. A batch whose looked-up rows are large is probed and emitted in several ranges.
  */
 final class LookupJoinOperator implements Operator {
     private static final CompletableFuture<?> READY = CompletableFuture.completedFuture(true);
     private static final int SMALL_BATCH_DIVISOR = 4;
+    /** The expected size of the looked-up rows of one range. The rest of a block is for rows above the average. */
+    private static final long RANGE_BYTE_COUNT = RowBlock.MAX_BOUNDED_BYTE_COUNT / 4;
 
     private final List<Type> inputTypes;
     private final int keyColumnIndex;
@@ -43,6 +49,8 @@ final class LookupJoinOperator implements Operator {
     private boolean isInputFinished;
     /** Whether the first queued batch was probed behind another, and no output has waited for it yet. */
     private boolean isHeadPrefetched;
+    /** Whether {@link #balancePrefetches} has left queued batches without a probe. */
+    private boolean hasDeferredProbes;
 
     LookupJoinOperator(
             PlanNode.LookupJoin node,
@@ -94,8 +102,7 @@ final class LookupJoinOperator implements Operator {
         probeBatch(held);
         ProbeResult result = held.getProbeResult();
         if (queue.size() > 1 || result.findBlocker() != null || !lease.isFresh(result.getCache())) {
-            held.reset();
-            held.copyInput(batch);
+            held.copyBorrowedInput();
         }
         countQueuedBatch(held, 1);
     }
@@ -111,12 +118,17 @@ final class LookupJoinOperator implements Operator {
     public @Nullable Batch getOutput() {
         recycleEmittedBatch();
         while (!queue.isEmpty() && findBlocker() == null) {
-            HeldBatch held = queue.remove();
-            isHeadPrefetched = !queue.isEmpty();
-            emittedBatch = held;
-            countQueuedBatch(held, -1);
-            resolveRows(held.getProbeResult());
-            Batch batch = output.joinRows(held.getInput(), held.getProbeResult());
+            HeldBatch held = queue.element();
+            resolveRows(held);
+            if (!held.isProbed()) {
+                continue;
+            }
+            Batch batch = output.joinRows(held.getProbedInput(), held.getProbeResult());
+            if (held.finishRange()) {
+                emittedBatch = queue.remove();
+                isHeadPrefetched = !queue.isEmpty();
+                countQueuedBatch(held, -1);
+            }
             if (batch != null) {
                 return batch;
             }
@@ -137,7 +149,8 @@ final class LookupJoinOperator implements Operator {
         if (queue.isEmpty()) {
             return null;
         }
-        CompletableFuture<?> blocker = findBlocker();
+        // The last output may refer to the previous range, which the next probe overwrites.
+        CompletableFuture<?> blocker = queue.element().isProbed() ? findBlocker() : null;
         if (blocker == null) {
             return READY;
         }
@@ -153,9 +166,10 @@ final class LookupJoinOperator implements Operator {
     public boolean releaseMemory() {
         spareBatches.forEach(HeldBatch::close);
         spareBatches.clear();
+        balancePrefetches();
         for (HeldBatch held : queue) {
             if (held.getProbeResult().hasSucceeded()) {
-                resolveRows(held.getProbeResult());
+                resolveRows(held);
             }
         }
         return false;
@@ -171,13 +185,19 @@ final class LookupJoinOperator implements Operator {
 
     /** Returns what the first queued batch waits for, if anything. Freshness is decided after its rows have arrived. */
     private @Nullable CompletableFuture<?> findBlocker() {
-        ProbeResult result = queue.element().getProbeResult();
+        HeldBatch head = queue.element();
+        ProbeResult result = head.getProbeResult();
+        balancePrefetches();
         if (isHeadPrefetched && result.hasFailed()) {
             // Behind a slow client, the failure may be from an outage that has long ended.
             isHeadPrefetched = false;
             reprobeQueue(ProbeResult::hasFailed);
         }
         while (true) {
+            while (!head.isProbed()) {
+                probeBatch(head);
+                flushRequests();
+            }
             CacheLease.Binding binding = lease.getBinding();
             if (!result.getCache().equals(binding.cache())) {
                 reprobeQueue(queued -> !queued.getCache().equals(binding.cache()));
@@ -187,7 +207,7 @@ final class LookupJoinOperator implements Operator {
             if (blocker != null && blocker.isCompletedExceptionally()) {
                 // The failure may have ended the sharing of a cache with columns that this join does not read.
                 if (getCache().equals(binding.cache())) {
-                    ProbeResult.throwIfFailed(blocker);
+                    handleFailure(head, ZaffreException.from(blocker.exceptionNow()));
                 }
                 continue;
             }
@@ -201,9 +221,41 @@ final class LookupJoinOperator implements Operator {
         }
     }
 
+    /** Cancels the probe of {@code held} if another may succeed, and throws {@code failure} of its blocker otherwise. */
+    private static void handleFailure(HeldBatch held, ZaffreException failure) {
+        boolean dependsOnKeys =
+                failure instanceof RefusedLookupException || failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
+        if (dependsOnKeys && held.getProbeResult().isBlockedByOtherBatch()) {
+            held.cancelProbe();
+        } else {
+            held.shrinkRange(failure);
+        }
+    }
+
+    /** If the rows prove far larger than was expected when the queue filled, defers the probes beyond the window. */
+    private void balancePrefetches() {
+        long rowBytes = getCache().estimateRowBytes();
+        if (!hasDeferredProbes && queuedRowCount * rowBytes <= 2 * maxQueuedBytes) {
+            return;
+        }
+        hasDeferredProbes = false;
+        long byteCount = 0;
+        for (HeldBatch held : Iterables.skip(queue, 1)) {
+            if (byteCount > 2 * maxQueuedBytes) {
+                held.cancelProbe();
+            } else if (!held.isProbed()
+                    && 2 * byteCount < maxQueuedBytes
+                    && getCache().canBufferMoreKeys()) {
+                probeBatch(held);
+            }
+            byteCount += held.getProbedRowCount() * rowBytes;
+            hasDeferredProbes |= !held.isProbed();
+        }
+    }
+
     private void reprobeQueue(Predicate<ProbeResult> isUnusable) {
         for (HeldBatch held : queue) {
-            if (isUnusable.test(held.getProbeResult())) {
+            if (held.isProbed() && isUnusable.test(held.getProbeResult())) {
                 probeBatch(held);
             }
         }
@@ -220,14 +272,26 @@ final class LookupJoinOperator implements Operator {
         }
     }
 
+    /** Probes the next range of {@code held}. If its rows do not fit, the batch is left without a probe. */
     private void probeBatch(HeldBatch held) {
-        Batch input = held.getInput();
-        prober.probeKeys(getCache(), input.getColumn(keyColumnIndex), input.rowCount(), held.getProbeResult());
+        RowCache cache = getCache();
+        held.selectRange((int) Math.max(1, RANGE_BYTE_COUNT / cache.estimateRowBytes()));
+        Batch input = held.getProbedInput();
+        try {
+            prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), held.getProbeResult());
+        } catch (ZaffreException e) {
+            held.shrinkRange(e);
+        }
     }
 
-    private void resolveRows(ProbeResult result) {
-        prober.installRows(result);
-        result.resolveRows();
+    /** Copies the rows that have arrived. If they do not fit, {@code held} is left without a probe. */
+    private void resolveRows(HeldBatch held) {
+        try {
+            prober.installRows(held.getProbeResult());
+            held.getProbeResult().resolveRows();
+        } catch (ZaffreException e) {
+            held.shrinkRange(e);
+        }
     }
 
     private void countQueuedBatch(HeldBatch held, int sign) {

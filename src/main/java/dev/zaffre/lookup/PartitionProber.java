@@ -1,6 +1,8 @@
 package dev.zaffre.lookup;
 
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.lookup.table.RowHeader;
@@ -39,12 +41,20 @@ final class PartitionProber {
             if (!partition.isBypassed()) {
                 synchronized (partition) {
                     RowTable table = cache.getTable(partitionIndex);
-                    for (int position = start; addsKeys && position < end; position++) {
-                        addPendingKey(partition, table, keys, position, group.getId());
+                    try {
+                        for (int position = start; addsKeys && position < end; position++) {
+                            addPendingKey(partition, table, keys, position, group.getId());
+                        }
+                        table.locateKeys(partitionedKeys, start, end);
+                        writeRows(table, keys, start, end, rows);
+                        partition.enforceBudget();
+                    } catch (ZaffreException e) {
+                        if (e.getCode() != ErrorCode.MEMORY_LIMIT_EXCEEDED) {
+                            throw e;
+                        }
+                        // The join reads the rows from the group. A partial eviction would need memory for a copy.
+                        table.rebuild(RowTable.MIN_CAPACITY, /* maxEntryCount= */ 0);
                     }
-                    table.locateKeys(partitionedKeys, start, end);
-                    writeRows(table, keys, start, end, rows);
-                    partition.enforceBudget();
                 }
             }
             return 0;

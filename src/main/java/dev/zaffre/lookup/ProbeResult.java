@@ -28,7 +28,7 @@ final class ProbeResult {
 
     ProbeResult(RowCache cache, MemoryContext memory) {
         this.cache = cache;
-        rowBlock = new RowBlock(cache.getFormat(), memory);
+        rowBlock = RowBlock.createBounded(cache.getFormat(), memory);
         packedRows = new PackedRows(cache.getFormat(), memory);
     }
 
@@ -105,6 +105,11 @@ final class ProbeResult {
             }
         }
         return false;
+    }
+
+    /** Returns whether the last result of {@link #findBlocker} belongs to the group of another batch. */
+    boolean isBlockedByOtherBatch() {
+        return !dependencies.get(completeDependencyCount).equals(ownGroup);
     }
 
     boolean hasSucceeded() {

@@ -4,6 +4,7 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,32 +14,52 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Repeats a call to the store until it succeeds or a deadline passes. An error is retried with exponential backoff. A
- * slow attempt is duplicated once and not abandoned, so a store that is merely slow still gives results.
+ * slow attempt is duplicated once and not abandoned, so a store that is merely slow still gives results. In a long outage
+ * of its shard a call fails early, because the queries that wait for their turn would otherwise each add a timeout.
  */
 final class RetryingCall<T> {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    record Policy(ScheduledExecutorService scheduler, Duration timeout, Duration hedgeDelay, LongAdder retries) {
-        static Policy create(ScheduledExecutorService scheduler, Configuration configuration, LongAdder retries) {
+    /** The timeouts after which an outage is long. A query's attempt and its retry on replicas take two. */
+    private static final double LONG_OUTAGE_TIMEOUT_COUNT = 1.5;
+    /** How long a call waits in a long outage, if it probes the shard. */
+    private static final long PROBE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** How long any other call waits for a probe to end the outage. */
+    private static final long RECOVERY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** {@code outageTimers} has one element for each shard. */
+    record Policy(
+            ScheduledExecutorService scheduler,
+            Duration timeout,
+            Duration hedgeDelay,
+            LongAdder retries,
+            List<OutageTimer> outageTimers) {
+        static Policy create(
+                ScheduledExecutorService scheduler, Configuration configuration, LongAdder retries, int shardCount) {
             return new Policy(
                     scheduler,
                     configuration.get(LookupSettings.TIMEOUT),
                     configuration.get(LookupSettings.HEDGE_DELAY),
-                    retries);
+                    retries,
+                    Stream.generate(OutageTimer::new).limit(shardCount).toList());
         }
     }
 
     private final Policy policy;
+    private final OutageTimer outageTimer;
     private final LongSupplier startNanos;
     private final Function<Duration, CompletableFuture<T>> attempt;
     private final CompletableFuture<T> result = new CompletableFuture<>();
 
-    private RetryingCall(Policy policy, LongSupplier startNanos, Function<Duration, CompletableFuture<T>> attempt) {
+    private RetryingCall(
+            Policy policy, int shardIndex, LongSupplier startNanos, Function<Duration, CompletableFuture<T>> attempt) {
         this.policy = policy;
+        outageTimer = policy.outageTimers().get(shardIndex);
         this.startNanos = startNanos;
         this.attempt = attempt;
     }
@@ -47,21 +68,52 @@ final class RetryingCall<T> {
      * Returns the first successful result. The future fails with LOOKUP_FAILED or MEMORY_LIMIT_EXCEEDED.
      *
      * @param startNanos the System.nanoTime from which the policy's timeout counts; it may advance
-     * @param attempt makes one attempt, given its timeout
+     * @param attempt makes one attempt, given its timeout, and passes what it sends to the {@link OutageTimer} of the shard
      */
     static <T> CompletableFuture<T> start(
-            Policy policy, LongSupplier startNanos, Function<Duration, CompletableFuture<T>> attempt) {
-        RetryingCall<T> call = new RetryingCall<>(policy, startNanos, attempt);
-        call.startAttempt(FIRST_BACKOFF_NANOS);
-        if (!call.result.isDone()) {
-            call.scheduleAttempt(policy.hedgeDelay().toNanos(), FIRST_BACKOFF_NANOS);
-        }
+            Policy policy, int shardIndex, LongSupplier startNanos, Function<Duration, CompletableFuture<T>> attempt) {
+        RetryingCall<T> call = new RetryingCall<>(policy, shardIndex, startNanos, attempt);
+        call.startCall();
         return call.result;
     }
 
     /** Returns whether the store would refuse a repetition too. */
     static boolean isPermanent(ErrorCode code) {
         return !code.isRetryable() && code != ErrorCode.DATA_CORRUPT && code != ErrorCode.MEMORY_LIMIT_EXCEEDED;
+    }
+
+    private void startCall() {
+        long nanosUntilLongOutage = getNanosUntilLongOutage();
+        if (nanosUntilLongOutage <= 0 && getRemainingNanos() > 0 && !outageTimer.tryStartProbe()) {
+            scheduleOutageCheck(RECOVERY_WAIT_NANOS, this::startHedgedAttempt);
+            return;
+        }
+        startHedgedAttempt();
+        if (nanosUntilLongOutage < getRemainingNanos()) {
+            scheduleOutageCheck(Math.max(nanosUntilLongOutage, PROBE_WAIT_NANOS), () -> {});
+        }
+    }
+
+    private void startHedgedAttempt() {
+        startAttempt(FIRST_BACKOFF_NANOS);
+        if (!result.isDone()) {
+            scheduleAttempt(policy.hedgeDelay().toNanos(), FIRST_BACKOFF_NANOS);
+        }
+    }
+
+    /** After {@code delayNanos}, fails the call if the shard is in a long outage, and otherwise runs {@code continuation}. */
+    private void scheduleOutageCheck(long delayNanos, Runnable continuation) {
+        scheduleAction(delayNanos, () -> {
+            if (getNanosUntilLongOutage() <= 0) {
+                failWithTimeout(outageTimer.getLastError());
+            } else {
+                continuation.run();
+            }
+        });
+    }
+
+    private long getNanosUntilLongOutage() {
+        return (long) (LONG_OUTAGE_TIMEOUT_COUNT * policy.timeout().toNanos()) - outageTimer.getElapsedNanos();
     }
 
     private void startAttempt(long backoffNanos) {
@@ -89,7 +141,7 @@ final class RetryingCall<T> {
         if (code == ErrorCode.MEMORY_LIMIT_EXCEEDED) {
             result.completeExceptionally(failure);
         } else if (isPermanent(code)) {
-            fail("A lookup failed: " + failure.getMessage());
+            result.completeExceptionally(new RefusedLookupException(failure));
         } else if (getRemainingNanos() <= delayNanos) {
             failWithTimeout(failure.getMessage());
         } else if (!result.isDone()) {
@@ -98,14 +150,21 @@ final class RetryingCall<T> {
     }
 
     private void scheduleAttempt(long delayNanos, long nextBackoffNanos) {
-        Runnable retry = () -> {
+        scheduleAction(delayNanos, () -> {
+            policy.retries().increment();
+            startAttempt(nextBackoffNanos);
+        });
+    }
+
+    /** Runs {@code action} after {@code delayNanos}, unless the call has ended. */
+    private void scheduleAction(long delayNanos, Runnable action) {
+        Runnable guardedAction = () -> {
             if (!result.isDone()) {
-                policy.retries().increment();
-                startAttempt(nextBackoffNanos);
+                action.run();
             }
         };
         try {
-            Future<?> timer = policy.scheduler().schedule(retry, delayNanos, TimeUnit.NANOSECONDS);
+            Future<?> timer = policy.scheduler().schedule(guardedAction, delayNanos, TimeUnit.NANOSECONDS);
             var _ = result.whenComplete((_, _) -> timer.cancel(false));
         } catch (RejectedExecutionException _) {
             fail("A lookup failed: the worker is stopping");

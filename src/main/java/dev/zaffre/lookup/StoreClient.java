@@ -34,7 +34,8 @@ record StoreClient(
         List<ShardQueue> shardQueues = Stream.generate(() -> new ShardQueue(maxRequestCount, maxByteCount / shardCount))
                 .limit(shardCount)
                 .toList();
-        RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(scheduler, configuration, metrics.retries());
+        RetryingCall.Policy retryPolicy =
+                RetryingCall.Policy.create(scheduler, configuration, metrics.retries(), shardCount);
         return new StoreClient(
                 source,
                 shardQueues,

@@ -59,21 +59,37 @@ final class StoreRequest {
 
     /** The timeout restarts once, at the shard's next response, so that a request outlasts the backlog of an outage. */
     void execute(long startNanos) {
+        if (parts.stream().noneMatch(part -> part.group().isAwaited())) {
+            completion.complete(false);
+            return;
+        }
         CompletableFuture<Long> nextResponse =
                 client.shardQueues().get(shardIndex).getNextResponse();
-        var _ = RetryingCall.start(client.retryPolicy(), () -> nextResponse.getNow(startNanos), this::sendAttempt)
+        var _ = RetryingCall.start(
+                        client.retryPolicy(), shardIndex, () -> nextResponse.getNow(startNanos), this::sendAttempt)
                 .whenComplete((unprocessedParts, failure) -> {
-                    if (failure != null) {
+                    if (failure instanceof RefusedLookupException && parts.size() > 1) {
+                        // The cause may be a key of one group, which must not fail the others.
+                        int middleIndex = parts.size() / 2;
+                        var _ = executeParts(parts.subList(0, middleIndex))
+                                .thenCompose(_ -> executeParts(parts.subList(middleIndex, parts.size())))
+                                .thenAccept(completion::complete);
+                    } else if (failure != null) {
                         parts.forEach(part -> part.group().fail(failure));
                         completion.complete(false);
                     } else if (unprocessedParts.isEmpty()) {
                         completion.complete(true);
                     } else {
-                        StoreRequest remainder = new StoreRequest(client, cache, shardIndex, unprocessedParts);
-                        var _ = remainder.completion.thenAccept(completion::complete);
-                        remainder.execute(System.nanoTime());
+                        var _ = executeParts(unprocessedParts).thenAccept(completion::complete);
                     }
                 });
+    }
+
+    /** Sends some of this request's keys again, under its permit. */
+    private CompletableFuture<Boolean> executeParts(List<Part> remainingParts) {
+        StoreRequest remainder = new StoreRequest(client, cache, shardIndex, remainingParts);
+        remainder.execute(System.nanoTime());
+        return remainder.completion;
     }
 
     /** Returns the keys that the store left unprocessed. */
@@ -94,9 +110,16 @@ final class StoreRequest {
             }
             client.metrics().sentRequests().increment();
             client.metrics().sentKeys().add(sentKeyCount);
-            LookupRequest request = new LookupRequest(cache.getProjection(), shardIndex, isInteractive);
-            return client.source()
-                    .fetchRows(request, new Batch(sentKeyCount, List.of(keys.build())), memory, timeout)
+            LookupRequest request = new LookupRequest(
+                    cache.getProjection(),
+                    shardIndex,
+                    isInteractive,
+                    cache.getFreshness().getCreationNanos());
+            return client.retryPolicy()
+                    .outageTimers()
+                    .get(shardIndex)
+                    .trackAttempt(client.source()
+                            .fetchRows(request, new Batch(sentKeyCount, List.of(keys.build())), memory, timeout))
                     .thenApply(result -> deliverResult(result, sentParts, sentKeyCount))
                     .whenComplete((_, failure) -> {
                         memory.close();

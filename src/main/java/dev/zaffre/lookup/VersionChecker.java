@@ -7,6 +7,7 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -53,7 +54,7 @@ public final class VersionChecker {
 
     VersionChecker(LookupSource source, ScheduledExecutorService scheduler, Configuration configuration) {
         this.source = source;
-        retryPolicy = RetryingCall.Policy.create(scheduler, configuration, new LongAdder());
+        retryPolicy = RetryingCall.Policy.create(scheduler, configuration, new LongAdder(), source.getShardCount());
         uncheckedTableNames = configuration.get(LookupSettings.MAX_STALENESS).keySet();
         maxCheckingWorkerCount = configuration.get(LookupSettings.MAX_CHECKING_WORKERS);
     }
@@ -93,10 +94,20 @@ public final class VersionChecker {
     /** Returns the version of each shard of a table. */
     static CompletableFuture<List<String>> fetchShardVersions(
             LookupSource source, RetryingCall.Policy retryPolicy, String tableName) {
+        if (!source.hasVersions()) {
+            return CompletableFuture.completedFuture(
+                    Collections.nCopies(source.getShardCount(), LookupSource.UNKNOWN_VERSION));
+        }
         long startNanos = System.nanoTime();
         return Futures.collectResults(IntStream.range(0, source.getShardCount())
                 .mapToObj(shardIndex -> RetryingCall.start(
-                        retryPolicy, () -> startNanos, timeout -> source.fetchVersion(tableName, shardIndex, timeout)))
+                        retryPolicy,
+                        shardIndex,
+                        () -> startNanos,
+                        timeout -> retryPolicy
+                                .outageTimers()
+                                .get(shardIndex)
+                                .trackAttempt(source.fetchVersion(tableName, shardIndex, timeout))))
                 .toList());
     }
 

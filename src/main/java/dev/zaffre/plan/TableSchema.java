@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the planner knows about one version of a table.
  *
- * @param version identifies the content; no other content of any table has had it
+ * @param version identifies the content; no other content of any table has had it. Empty for a lookup table
+ *     that is only declared, because its store cannot describe it
  * @param lookupKey the unique key column of a lookup table; absent for a stored table
- * @param failure why the table's files could not be imported; a query that names the table fails with DATA_CORRUPT
+ * @param failure why the table's files could not be imported, or why a lookup table's name is ambiguous; a query that
+ *     names the table fails
  */
 public record TableSchema(
         String name,
@@ -23,6 +25,11 @@ public record TableSchema(
     public TableSchema(
             String name, String version, List<TableColumn> columns, long rowCount, @Nullable String lookupKey) {
         this(name, version, columns, rowCount, lookupKey, null);
+    }
+
+    /** Returns false if {@code rowCount} is a declared estimate, which must not decide a result. */
+    public boolean hasExactRowCount() {
+        return !version.isEmpty();
     }
 
     /**

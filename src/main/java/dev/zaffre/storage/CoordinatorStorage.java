@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,6 +100,11 @@ public final class CoordinatorStorage implements AutoCloseable {
      */
     public long getPlacementVersion() {
         return holdings.getChangeCount() + pins.getChangeCount();
+    }
+
+    /** Refuses each change except a drop for the names that {@code isLookupTable} accepts. */
+    public void setLookupTables(Predicate<String> isLookupTable) {
+        tableChanges.setLookupTables(isLookupTable);
     }
 
     public void setFailureDetector(Supplier<Set<String>> unresponsiveWorkerIds) {

@@ -156,7 +156,7 @@ public final class LocalImport {
     }
 
     /** Returns the names, in any letter case, whose table or its absence is not the result of an import. */
-    private static Set<String> listNamesChangedByCommands(CatalogState state) {
+    static Set<String> listNamesChangedByCommands(CatalogState state) {
         Map<String, List<String>> importedBlobIds = Maps.transformValues(state.imports(), Import::blobIds);
         return Sets.symmetricDifference(
                         importedBlobIds.entrySet(), state.blobIdsByTable().entrySet())

@@ -1,9 +1,12 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.storage.replica.Holdings;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Connects the parts with which a coordinator changes tables. Thread-safe. */
@@ -12,6 +15,7 @@ final class TableChanges {
     private final TableWriter tables;
     private final RowWriter rows;
     private final TableMaintenance maintenance;
+    private volatile Predicate<String> isLookupTable = _ -> false;
 
     TableChanges(
             NodeAddress ownAddress,
@@ -32,6 +36,9 @@ final class TableChanges {
     /** Handles the changes of {@link TableAdministration}. */
     void registerHandlers(BlockingHandlers handlers, Supplier<TableAdministration.TableList> listTables) {
         handlers.register(TableAdministration.CHANGE_TABLE, (client, request) -> {
+            if (request.action() != TableAdministration.Action.DROP) {
+                refuseLookupTable(request.tableName());
+            }
             try (CatalogChange change = beginChange.get()) {
                 change.setClient(client);
                 tables.applyChange(request, change);
@@ -39,12 +46,14 @@ final class TableChanges {
             return listTables.get();
         });
         handlers.register(TableAdministration.APPEND_ROWS, (client, request) -> {
+            refuseLookupTable(request.tableName());
             try (CatalogChange change = beginChange.get()) {
                 change.setClient(client);
                 return rows.appendRows(request, change);
             }
         });
         handlers.register(TableAdministration.DELETE_ROWS, (client, request) -> {
+            refuseLookupTable(request.tableName());
             try (CatalogChange change = beginChange.get()) {
                 change.setClient(client);
                 return rows.deleteRows(request, change);
@@ -54,5 +63,17 @@ final class TableChanges {
 
     TableMaintenance getMaintenance() {
         return maintenance;
+    }
+
+    void setLookupTables(Predicate<String> isLookupTable) {
+        this.isLookupTable = isLookupTable;
+    }
+
+    private void refuseLookupTable(String tableName) {
+        if (isLookupTable.test(tableName)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Cannot add or change table " + tableName + ": a lookup table has that name");
+        }
     }
 }

@@ -31,6 +31,12 @@ public final class TableSnapshot implements AutoCloseable {
         return pinnedSets.getFirst().getSchemas();
     }
 
+    /** Returns whether a command has added or changed the table, so that no data directory has the same rows. */
+    public boolean isChangedByCommand(String tableName) {
+        return LocalImport.listNamesChangedByCommands(pinnedSets.getFirst().getState())
+                .contains(tableName);
+    }
+
     /**
      * Returns, in table order, the splits that the filter of {@code scan} does not exclude by their statistics. Those
      * outside the manifest's sample have the statistics of their whole file, so a worker may prune more. The scan

@@ -87,8 +87,10 @@ final class FakeStore implements LookupSource {
         for (int row = 0; row < keys.rowCount(); row++) {
             request.keys.add(JavaValues.get(keys.getColumn(0), row));
         }
+        // A test that has seen the request may replace the action and answer the request itself.
+        Consumer<Request> action = requestAction;
         requests.add(request);
-        requestAction.accept(request);
+        action.accept(request);
         return request.result;
     }
 

@@ -5,12 +5,18 @@ import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.CpuAccounts;
 import dev.zaffre.lookup.FakeStore.Request;
 import dev.zaffre.lookup.LookupFixture.Query;
+import dev.zaffre.testing.Polling;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -245,6 +251,87 @@ class LookupFaultTest {
             assertThat(query.operator.getOutput()).isNull();
             store.listOpenRequests().getFirst().answer();
             assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", createKeys(0, 20)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void anInvalidRowFailsNoQueryThatSharesItsRequestOrAnotherOfItsKeys(long validKey) {
+        FakeStore sharedStore = new FakeStore(1, 1000);
+        sharedStore.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(sharedStore, Map.of("lookup.max_small_requests", "1"));
+                Query earlier = fixture.startQuery(4);
+                Query invalid = fixture.startQuery(4);
+                Query valid = fixture.startQuery(4)) {
+            earlier.addKeys(List.of(100L));
+            sharedStore.awaitOpenRequests(1);
+            invalid.addKeys(List.of(-1L, 1L));
+            valid.addKeys(List.of(validKey));
+            Polling.waitUntil(
+                    "the keys are sent", () -> sharedStore.listRequestedKeys().containsAll(List.of(-1L, validKey)));
+
+            sharedStore.requestAction = request -> {
+                if (request.keys.contains(-1L)) {
+                    request.result.completeExceptionally(new ZaffreException(ErrorCode.INVALID_VALUE, "not a number"));
+                } else {
+                    request.answer();
+                }
+            };
+            sharedStore.listOpenRequests().forEach(sharedStore.requestAction);
+
+            assertThat(valid.readRows()).isEqualTo(createExpectedRows("v1", List.of(validKey)));
+            assertLookupFails(invalid::readRows, "not a number");
+        }
+    }
+
+    @Test
+    void aLongOutageFailsNewQueriesWithoutATimeoutEachAndEndsWithTheFirstResponse() {
+        store.holdRequests();
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "1s"));
+                Query first = fixture.startQuery(10)) {
+            first.addKeys(createKeys(-10, 0));
+            Request unanswered = store.awaitOpenRequests(1).getFirst();
+            Stopwatch outage = Stopwatch.createStarted();
+            Polling.waitUntil("the outage is long", () -> outage.elapsed().toMillis() > 1_600);
+
+            // The store never completes a held request, so only the outage timer can fail this query.
+            try (Query second = fixture.startQuery(10)) {
+                second.addKeys(createKeys(0, 10));
+                assertLookupFails(second::readRows, "no response");
+            }
+
+            store.requestAction = Request::answer;
+            unanswered.answer();
+            assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 3000})
+    void largeRowsAreJoinedInRangesThatFitTheMemory(int distinctKeyCount) {
+        String padding = "x".repeat(100_000);
+        store.valueFunction = (key, _) -> padding + key;
+        store.holdRequests();
+        List<Long> keys =
+                createKeys(0, 3000).stream().map(key -> key % distinctKeyCount).toList();
+        Map<String, String> settings =
+                Map.of("lookup.buffer_limit", "64MB", "lookup.timeout", "1m", "lookup.hedge_delay", "1m");
+        try (LookupFixture fixture = new LookupFixture(store, settings, 5 << 20);
+                Query query = fixture.startQuery(1000)) {
+            Lists.partition(keys, 1000).forEach(query::addKeys);
+            store.awaitOpenRequests(1);
+            store.requestAction = Request::answer;
+            store.listOpenRequests().forEach(Request::answer);
+
+            List<Long> joinedKeys = new ArrayList<>();
+            for (Batch batch = query.readBatch(); batch != null; batch = query.readBatch()) {
+                assertThat(batch.computeByteCount()).isLessThan(20 << 20);
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    joinedKeys.add(batch.getColumn(0).getLong(row));
+                    assertThat(JavaValues.get(batch.getColumn(1), row)).isEqualTo(padding + joinedKeys.getLast());
+                }
+            }
+            assertThat(joinedKeys).isEqualTo(keys);
         }
     }
 

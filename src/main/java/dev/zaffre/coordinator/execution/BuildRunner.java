@@ -11,16 +11,32 @@ import dev.zaffre.storage.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs the plan of an image build, which may outlive the query that asked for it. Its result has one column. */
 record BuildRunner(
         ExecutionServices services,
         QueryOwner owner,
         PlanMonitor monitor,
-        Map<Integer, ImageDescriptor> inheritedImages)
+        Map<Integer, ImageDescriptor> inheritedImages,
+        Supplier<RetryPolicy> retryPolicies)
         implements PlanRunner {
     BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor monitor) {
-        this(services, owner, monitor, Map.of());
+        this(services, owner, monitor, Map.of(), BuildRunner::createRetryPolicy);
+    }
+
+    /** Returns the runner of one subquery. Its consecutive builds share their retry limits and avoid the same workers. */
+    static BuildRunner createForSubquery(
+            ExecutionServices services,
+            QueryOwner owner,
+            PlanMonitor monitor,
+            Map<Integer, ImageDescriptor> inheritedImages) {
+        RetryPolicy retries = createRetryPolicy();
+        return new BuildRunner(services, owner, monitor, inheritedImages, () -> retries);
+    }
+
+    private static RetryPolicy createRetryPolicy() {
+        return new RetryPolicy(System::nanoTime, /* waitsForOutages= */ false);
     }
 
     @Override
@@ -33,7 +49,8 @@ record BuildRunner(
             try (tables) {
                 CollectingTarget target =
                         new CollectingTarget(plan.getRoot().root().getOutputTypes());
-                new PlanExecution(plan, tables, services, scope, monitor, inheritedImages).run(target);
+                new PlanExecution(plan, tables, services, scope, monitor, inheritedImages, retryPolicies.get())
+                        .run(target);
                 rows.complete(target.getRows().stream()
                         .map(row -> List.of(requireNonNull(row.getFirst())))
                         .toList());

@@ -11,9 +11,10 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.parser.UnknownTableException;
 import dev.zaffre.storage.TableSnapshot;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Shows the planner the lookup tables, and the stored tables that the query being planned has pinned. */
 final class ClusterCatalog implements Catalog {
@@ -51,13 +52,33 @@ final class ClusterCatalog implements Catalog {
 
     @Override
     public synchronized List<TableSchema> listTables() {
-        List<TableSchema> tables = Stream.concat(
-                        PINNED_TABLES.get().listTables().stream(), lookups.listTables().stream())
-                .toList();
+        List<TableSchema> tables = new ArrayList<>();
+        List<TableSchema> lookupTables = new ArrayList<>(lookups.listTables());
+        for (TableSchema stored : PINNED_TABLES.get().listTables()) {
+            Predicate<TableSchema> hasSameName = lookup -> lookup.name().equalsIgnoreCase(stored.name());
+            if (lookupTables.stream().noneMatch(hasSameName)) {
+                tables.add(stored);
+            } else if (PINNED_TABLES.get().isChangedByCommand(stored.name())) {
+                lookupTables.replaceAll(lookup -> hasSameName.test(lookup) ? markAmbiguous(lookup) : lookup);
+            }
+        }
+        tables.addAll(lookupTables);
         if (!tables.equals(lastTables)) {
-            lastTables = tables;
+            lastTables = List.copyOf(tables);
         }
         return lastTables;
+    }
+
+    /** A lookup table replaces an unchanged import of a data directory, but must not hide what a command has confirmed. */
+    private static TableSchema markAmbiguous(TableSchema lookup) {
+        return new TableSchema(
+                lookup.name(),
+                lookup.version(),
+                lookup.columns(),
+                lookup.rowCount(),
+                lookup.lookupKey(),
+                "Table name " + lookup.name() + " is ambiguous: a stored table and a lookup table have it."
+                        + " Rename the lookup table, or remove the stored one with `zaffre table drop`");
     }
 
     @Override

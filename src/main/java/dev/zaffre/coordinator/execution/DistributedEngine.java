@@ -57,6 +57,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 memoryShortage,
                 new AdmissionController(configuration, memoryShortage));
         storage.setVersionPreparer(this::prepareImages);
+        storage.setLookupTables(lookups::hasTable);
         catalog = new ClusterCatalog(lookups, images, membership);
         planner = new QueryPlanner(catalog, configuration, configuration.get(BroadcastSettings.MAX_SIZE));
     }

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.execution;
 
 import com.google.common.base.Stopwatch;
+import dev.zaffre.broadcast.BuilderFailure;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
@@ -87,7 +88,14 @@ final class PlanExecution {
 
     PlanExecution(
             QueryPlan plan, TableSnapshot tables, ExecutionServices services, QueryScope scope, PlanMonitor monitor) {
-        this(plan, tables, services, scope, monitor, Map.of());
+        this(
+                plan,
+                tables,
+                services,
+                scope,
+                monitor,
+                Map.of(),
+                new RetryPolicy(System::nanoTime, /* waitsForOutages= */ true));
     }
 
     /** {@code inheritedImages} are the snapshots that the stage which awaits this one has built. */
@@ -97,7 +105,8 @@ final class PlanExecution {
             ExecutionServices services,
             QueryScope scope,
             PlanMonitor monitor,
-            Map<Integer, ImageDescriptor> inheritedImages) {
+            Map<Integer, ImageDescriptor> inheritedImages,
+            RetryPolicy retries) {
         this.plan = plan;
         this.tables = tables;
         this.services = services;
@@ -105,7 +114,7 @@ final class PlanExecution {
         this.monitor = monitor;
         images = new PlanImages(plan.images(), inheritedImages, services, scope, monitor);
         buildsImage = plan.fragments().stream().anyMatch(fragment -> fragment.requiredWorkerId() != null);
-        retries = new RetryPolicy(System::nanoTime, !buildsImage);
+        this.retries = retries;
         int workerCount = services.views().getView(false).getMembers().size();
         admission = services.admission().admitPlan(plan, tables, scope.getOwner(), workerCount);
     }
@@ -280,6 +289,12 @@ final class PlanExecution {
     private State handleFailure(ZaffreException failure, @Nullable String workerId) {
         recordFailure(failure);
         backoff = retries.getBackoff(failure, workerId, getTimeSince(attemptStartNanos));
+        if (failure.getCode() == ErrorCode.LOOKUP_FAILED
+                && workerId != null
+                && plan.fragments().stream().anyMatch(fragment -> workerId.equals(fragment.requiredWorkerId()))) {
+            // No attempt of this plan can avoid its builder, so the permitted retry is a build on another worker.
+            throw new BuilderFailure(failure);
+        }
         return State.BACKING_OFF;
     }
 

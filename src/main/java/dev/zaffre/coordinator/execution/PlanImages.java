@@ -105,7 +105,7 @@ final class PlanImages {
         CompletableFuture<ImageLease> acquisition = services.images()
                 .acquire(
                         stageSpecs,
-                        imageId -> new BuildRunner(
+                        imageId -> BuildRunner.createForSubquery(
                                 services, scope.getOwner(), monitor.getSubqueryMonitor(imageId), snapshots));
         try {
             ImageLease acquired = scope.await(acquisition);

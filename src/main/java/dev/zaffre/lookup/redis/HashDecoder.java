@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the keys of one request to Redis keys, and their hashes to rows. A field is parsed as CAST parses text. */
@@ -44,10 +45,12 @@ final class HashDecoder {
         this.memory = memory;
         byte[] prefix = table.keyPrefix().getBytes(UTF_8);
         prefixLength = prefix.length;
+        Vector column = keys.getColumn(0);
         for (int row = 0; row < keys.rowCount(); row++) {
-            Object key = JavaValues.get(keys.getColumn(0), row);
-            byte[] text =
-                    key instanceof byte[] bytes ? bytes : String.valueOf(key).getBytes(UTF_8);
+            // Decoding a string would replace the bytes that are not UTF-8, and so name another key.
+            byte[] text = column.getLayout() == Layout.STRING
+                    ? JavaValues.getBytes(column, row)
+                    : String.valueOf(JavaValues.get(column, row)).getBytes(UTF_8);
             redisKeys.add(ByteBuffer.allocate(prefixLength + text.length)
                     .put(prefix)
                     .put(text)
@@ -71,25 +74,30 @@ final class HashDecoder {
                 .toList();
     }
 
-    /** Returns the rows of a {@link LookupResult}, given the result of {@link HashReader#readHashes}. */
-    Batch decodeRows(List<@Nullable List<byte @Nullable []>> hashes) {
+    /** Returns the rows of a {@link LookupResult}, given the replies for the first keys. The others are UNPROCESSED. */
+    Batch decodeRows(List<HashReply> replies) {
+        IntUnaryOperator statusOfRow =
+                row -> row < replies.size() ? replies.get(row).getStatus() : LookupResult.UNPROCESSED;
         List<String> fieldNames = listFieldNames();
         List<Vector> vectors = new ArrayList<>();
         for (Column column : columns) {
             int fieldIndex = fieldNames.indexOf(column.name());
             vectors.add(decodeColumn(column, row -> {
-                List<byte @Nullable []> hash = hashes.get(row);
-                if (hash == null) {
+                if (statusOfRow.applyAsInt(row) != LookupResult.FOUND) {
                     return null;
                 }
                 byte[] key = redisKeys.get(row);
-                return fieldIndex >= 0 ? hash.get(fieldIndex) : Arrays.copyOfRange(key, prefixLength, key.length);
+                return fieldIndex >= 0
+                        ? replies.get(row).getValue(fieldIndex)
+                        : Arrays.copyOfRange(key, prefixLength, key.length);
             }));
         }
         VectorBuilder statuses = new VectorBuilder(Type.INTEGER, memory);
-        hashes.forEach(hash -> statuses.appendLong(hash == null ? LookupResult.ABSENT : LookupResult.FOUND));
+        for (int row = 0; row < redisKeys.size(); row++) {
+            statuses.appendLong(statusOfRow.applyAsInt(row));
+        }
         vectors.add(statuses.build());
-        return new Batch(hashes.size(), vectors);
+        return new Batch(redisKeys.size(), vectors);
     }
 
     private Vector decodeColumn(Column column, IntFunction<byte @Nullable []> valueOfRow) {

@@ -2,97 +2,100 @@ package dev.zaffre.lookup.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
+import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.source.LookupResult;
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.GenericMapOutput;
-import io.lettuce.core.output.ValueListOutput;
 import io.lettuce.core.protocol.AsyncCommand;
 import io.lettuce.core.protocol.Command;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.CommandType;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some fields of many hashes in one pipeline. HMGET answers the same for a missing hash as for one without these
- * fields, so a second pipeline reads such keys with HGETALL. Each row comes from one command, and so is consistent.
+ * fields, so a second pipeline lists the field names of such keys. Each row comes from one command, and so is consistent.
  */
-final class HashReader {
+final class HashReader implements AutoCloseable {
     private static final int PROTOCOL_VERSION = 3;
 
     private final StatefulConnection<byte[], byte[]> connection;
     private final List<byte[]> fieldNames;
+    private final List<ByteBuffer> fieldNameBuffers;
     private final boolean checksRole;
+    private final ReplyBudget budget;
 
     /** With {@code checksRole}, a pipeline fails unless the server is still a primary after its last read. */
     HashReader(StatefulConnection<byte[], byte[]> connection, List<String> fieldNames, boolean checksRole) {
         this.checksRole = checksRole;
         this.connection = connection;
         this.fieldNames = fieldNames.stream().map(name -> name.getBytes(UTF_8)).toList();
+        fieldNameBuffers = this.fieldNames.stream().map(ByteBuffer::wrap).toList();
+        budget = new ReplyBudget();
     }
 
-    /** Returns the values for each key, with null for a missing field; or null in their place if the hash is missing. */
-    CompletableFuture<List<@Nullable List<byte @Nullable []>>> readHashes(List<byte[]> keys) {
-        CompletableFuture<List<List<byte @Nullable []>>> firstReplies = fieldNames.isEmpty()
-                ? CompletableFuture.completedFuture(
-                        keys.stream().map(_ -> List.<byte @Nullable []>of()).toList())
-                : sendPipeline(CommandType.HMGET, keys, fieldNames);
-        return firstReplies.thenCompose(replies -> resolveEmptyReplies(keys, replies));
+    /** Returns the reply for each key. */
+    CompletableFuture<List<HashReply>> readHashes(List<byte[]> keys) {
+        return fieldNames.isEmpty()
+                ? checkExistence(CommandType.HLEN, keys)
+                : sendPipeline(CommandType.HMGET, keys, fieldNames)
+                        .thenCompose(replies -> resolveEmptyReplies(keys, replies));
     }
 
-    private CompletableFuture<List<@Nullable List<byte @Nullable []>>> resolveEmptyReplies(
-            List<byte[]> keys, List<List<byte @Nullable []>> replies) {
+    /** Returns the heap of the replies to the budget. Replies that arrive later keep no values. */
+    @Override
+    public void close() {
+        budget.close();
+    }
+
+    private CompletableFuture<List<HashReply>> resolveEmptyReplies(List<byte[]> keys, List<HashReply> replies) {
         int[] emptyIndexes = IntStream.range(0, keys.size())
-                .filter(index -> replies.get(index).stream().allMatch(Objects::isNull))
+                .filter(index -> replies.get(index).getStatus() == LookupResult.ABSENT)
                 .toArray();
         List<byte[]> emptyKeys = Arrays.stream(emptyIndexes).mapToObj(keys::get).toList();
-        return sendPipeline(CommandType.HGETALL, emptyKeys, List.of()).thenApply(hashes -> {
-            List<@Nullable List<byte @Nullable []>> rows = new ArrayList<>(replies);
+        return checkExistence(CommandType.HKEYS, emptyKeys).thenApply(hashes -> {
+            List<HashReply> rows = new ArrayList<>(replies);
             for (int index = 0; index < emptyIndexes.length; index++) {
-                rows.set(emptyIndexes[index], hashes.get(index).isEmpty() ? null : selectFields(hashes.get(index)));
+                rows.set(emptyIndexes[index], hashes.get(index));
             }
             return rows;
         });
     }
 
-    /** {@code hash} alternates between names and values. */
-    private List<byte @Nullable []> selectFields(List<byte @Nullable []> hash) {
-        List<byte @Nullable []> values = new ArrayList<>();
-        for (byte[] fieldName : fieldNames) {
-            int index = 0;
-            while (index < hash.size() && !Arrays.equals(hash.get(index), fieldName)) {
-                index += 2;
-            }
-            values.add(index < hash.size() ? hash.get(index + 1) : null);
-        }
-        return values;
+    /** HGETALL, which also transfers the values, serves a user whose ACL does not permit {@code type}. */
+    private CompletableFuture<List<HashReply>> checkExistence(CommandType type, List<byte[]> keys) {
+        return sendPipeline(type, keys, List.of())
+                .exceptionallyCompose(failure -> isErrorReply(failure, "NOPERM")
+                        ? sendPipeline(CommandType.HGETALL, keys, List.of())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Sends one command for each key, with a single flush. */
-    private CompletableFuture<List<List<byte @Nullable []>>> sendPipeline(
+    private CompletableFuture<List<HashReply>> sendPipeline(
             CommandType type, List<byte[]> keys, List<byte[]> arguments) {
         if (keys.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        List<AsyncCommand<byte[], byte[], List<byte[]>>> commands = new ArrayList<>(keys.size());
+        List<AsyncCommand<byte[], byte[], Boolean>> commands = new ArrayList<>(keys.size());
         for (byte[] key : keys) {
             CommandArgs<byte[], byte[]> commandArguments =
                     new CommandArgs<>(ByteArrayCodec.INSTANCE).addKey(key).addValues(arguments);
             commands.add(new AsyncCommand<>(
-                    new Command<>(type, new ValueListOutput<>(ByteArrayCodec.INSTANCE), commandArguments)));
+                    new Command<>(type, new HashReply(type, fieldNameBuffers, budget), commandArguments)));
         }
         List<AsyncCommand<byte[], byte[], ?>> pipeline = new ArrayList<>(commands);
         CompletableFuture<?> roleCheck =
@@ -121,13 +124,27 @@ final class HashReader {
         }));
     }
 
-    private static List<byte @Nullable []> getReply(CompletableFuture<List<byte[]>> command, byte[] key) {
-        if (command.state() == CompletableFuture.State.FAILED
-                && command.exceptionNow() instanceof RedisCommandExecutionException error
-                && String.valueOf(error.getMessage()).startsWith("WRONGTYPE")) {
+    private static boolean isErrorReply(Throwable failure, String prefix) {
+        return Throwables.getRootCause(failure) instanceof RedisCommandExecutionException error
+                && String.valueOf(error.getMessage()).startsWith(prefix);
+    }
+
+    private static HashReply getReply(AsyncCommand<byte[], byte[], Boolean> command, byte[] key) {
+        if (command.state() == CompletableFuture.State.FAILED && isErrorReply(command.exceptionNow(), "WRONGTYPE")) {
             throw new ZaffreException(
                     ErrorCode.INVALID_VALUE, "Redis key " + HashDecoder.quoteBytes(key) + " is not a hash");
         }
-        return Collections.<byte @Nullable []>unmodifiableList(command.join());
+        var _ = command.join();
+        HashReply reply = (HashReply) command.getOutput();
+        if (reply.getByteCount() > ReplyBudget.TOTAL_BYTE_COUNT) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_VALUE,
+                    "The requested fields of Redis key %s have %s; the limit for this worker's heap is %s"
+                            .formatted(
+                                    HashDecoder.quoteBytes(key),
+                                    Units.formatSize(reply.getByteCount()),
+                                    Units.formatSize(ReplyBudget.TOTAL_BYTE_COUNT)));
+        }
+        return reply;
     }
 }

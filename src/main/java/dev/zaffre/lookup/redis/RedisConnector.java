@@ -6,6 +6,7 @@ import io.lettuce.core.AbstractRedisClient;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
+import io.lettuce.core.SocketOptions;
 import io.lettuce.core.SslOptions;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.api.StatefulConnection;
@@ -21,16 +22,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one connection of a node to a server, or to all nodes of a cluster. It opens on first use, and again after it has
- * been discarded. The client's own reconnection and timeouts are off, because the caller retries. Thread-safe.
+ * been discarded. The client's own reconnection and command timeouts are off, because the caller retries. Thread-safe.
  */
 final class RedisConnector implements AutoCloseable {
+    /** A connection that answers nothing for this long is replaced, while its requests have time left to retry. */
+    static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(4);
+
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
+    /** Reading a cluster's topology waits this long for a silent endpoint, and as long again for any other silent node. */
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** An open connection. {@code primaryCheck} is absent for a single server. */
+    record Session(
+            StatefulConnection<byte[], byte[]> connection,
+            @Nullable PrimaryCheck primaryCheck) {}
 
     private final AbstractRedisClient client;
-    private final Supplier<CompletionStage<? extends StatefulConnection<byte[], byte[]>>> opener;
+    private final Supplier<CompletionStage<Session>> opener;
 
     @GuardedBy("this")
-    private @Nullable CompletableFuture<StatefulConnection<byte[], byte[]>> connection;
+    private @Nullable CompletableFuture<Session> connection;
 
     RedisConnector(RedisConfiguration configuration) {
         SslOptions.Builder sslOptions = SslOptions.builder().jdkSslProvider();
@@ -43,39 +54,50 @@ final class RedisConnector implements AutoCloseable {
                 .sslOptions(sslOptions.build())
                 .build();
         if (configuration.cluster()) {
-            RedisClusterClient clusterClient = RedisClusterClient.create(configuration.endpoints());
-            clusterClient.setOptions(ClusterClientOptions.builder(options).build());
+            RedisClusterClient clusterClient = RedisClusterClient.create(configuration.endpoints().stream()
+                    .map(endpoint ->
+                            RedisURI.builder(endpoint).withTimeout(NODE_TIMEOUT).build())
+                    .toList());
+            clusterClient.setOptions(ClusterClientOptions.builder(options)
+                    .socketOptions(
+                            SocketOptions.builder().connectTimeout(NODE_TIMEOUT).build())
+                    .build());
             client = clusterClient;
             opener = () -> clusterClient
                     .refreshPartitionsAsync()
-                    .thenCompose(_ -> clusterClient.connectAsync(ByteArrayCodec.INSTANCE));
+                    .thenCompose(_ -> clusterClient.connectAsync(ByteArrayCodec.INSTANCE))
+                    .thenApply(open -> new Session(open, new PrimaryCheck(open)));
         } else {
-            RedisURI endpoint = configuration.endpoints().getFirst();
+            RedisURI endpoint = RedisURI.builder(configuration.endpoints().getFirst())
+                    .withTimeout(SILENCE_TIMEOUT)
+                    .build();
             RedisClient serverClient = RedisClient.create();
             serverClient.setOptions(options);
             client = serverClient;
-            opener = () -> serverClient.connectAsync(ByteArrayCodec.INSTANCE, endpoint);
+            opener = () -> serverClient
+                    .connectAsync(ByteArrayCodec.INSTANCE, endpoint)
+                    .thenApply(open -> new Session(open, null));
         }
     }
 
-    synchronized CompletableFuture<StatefulConnection<byte[], byte[]>> getConnection() {
+    synchronized CompletableFuture<Session> getConnection() {
         if (connection == null) {
             // Opening loads classes and certificates, which an execution thread must not wait for.
-            connection = CompletableFuture.supplyAsync(opener, BlockingTasks::start)
-                    .thenCompose(opening -> opening.thenApply(Function.identity()));
+            connection =
+                    CompletableFuture.supplyAsync(opener, BlockingTasks::start).thenCompose(Function.identity());
         }
         return connection;
     }
 
     /** Closes a result of {@link #getConnection}, which fails its other commands, unless it has been replaced. */
-    void discardConnection(CompletableFuture<StatefulConnection<byte[], byte[]>> failedConnection) {
+    void discardConnection(CompletableFuture<Session> failedConnection) {
         synchronized (this) {
             if (!isCurrent(failedConnection)) {
                 return;
             }
             connection = null;
         }
-        var _ = failedConnection.thenCompose(StatefulConnection::closeAsync);
+        var _ = failedConnection.thenCompose(session -> session.connection().closeAsync());
     }
 
     @Override

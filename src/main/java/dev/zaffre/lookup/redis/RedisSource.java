@@ -3,7 +3,9 @@ package dev.zaffre.lookup.redis;
 import com.google.common.base.Throwables;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.redis.RedisConnector.Session;
 import dev.zaffre.lookup.source.LookupRequest;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.LookupSource;
@@ -11,16 +13,17 @@ import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.TableSchema;
 import io.lettuce.core.RedisCommandExecutionException;
-import io.lettuce.core.api.StatefulConnection;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lookup tables in the hashes of Redis or Valkey. The server has no schema and no data version, so the schema is
@@ -38,13 +41,17 @@ public final class RedisSource implements LookupSource {
     private final RedisConfiguration configuration;
     private final RedisConnector connector;
     private final List<TableSchema> schemas;
+    private final PipelineSizes pipelineSizes = new PipelineSizes();
+    /** False from one replacement for silence until the next reply, so that a server that is merely slow can answer. */
+    private final AtomicBoolean isReplacementAllowed = new AtomicBoolean(true);
+
     private volatile long lastReplyNanos = System.nanoTime();
 
     public RedisSource(RedisConfiguration configuration) {
         this.configuration = configuration;
         connector = new RedisConnector(configuration);
         schemas = configuration.tables().stream()
-                .map(table -> table.createSchema(UUID.randomUUID().toString()))
+                .map(table -> table.createSchema(UNKNOWN_VERSION))
                 .toList();
     }
 
@@ -64,6 +71,11 @@ public final class RedisSource implements LookupSource {
     }
 
     @Override
+    public boolean hasVersions() {
+        return false;
+    }
+
+    @Override
     public CompletableFuture<String> fetchVersion(String tableName, int shardIndex, Duration timeout) {
         return CompletableFuture.completedFuture(UNKNOWN_VERSION);
     }
@@ -73,16 +85,27 @@ public final class RedisSource implements LookupSource {
             LookupRequest request, Batch keys, MemoryContext memory, Duration timeout) {
         Projection projection = request.projection();
         HashDecoder decoder = new HashDecoder(findTable(projection), projection.columns(), keys, memory);
-        CompletableFuture<StatefulConnection<byte[], byte[]>> connection = connector.getConnection();
+        CompletableFuture<Session> connection = connector.getConnection();
+        CompletableFuture<HashReader> openedReader = new CompletableFuture<>();
+        List<byte[]> sentKeys = decoder.getRedisKeys().stream()
+                .limit(pipelineSizes.getKeyCount(projection))
+                .toList();
         // A replica in a cluster redirects every read to its primary.
         boolean checksRole = !configuration.cluster() && !configuration.allowReplica();
         return connection
-                .thenCompose(open ->
-                        new HashReader(open, decoder.listFieldNames(), checksRole).readHashes(decoder.getRedisKeys()))
+                .thenCompose(session -> {
+                    HashReader reader = new HashReader(session.connection(), decoder.listFieldNames(), checksRole);
+                    openedReader.complete(reader);
+                    CompletableFuture<List<HashReply>> replies =
+                            readCurrentHashes(session, reader, sentKeys, request.freshNanos());
+                    discardIfSilent(connection, replies, System.nanoTime());
+                    return replies;
+                })
                 .orTimeout(Math.max(timeout.toNanos(), MIN_CONNECTION_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS)
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         lastReplyNanos = System.nanoTime();
+                        isReplacementAllowed.set(true);
                     } else if (mayBeBrokenConnection(failure)) {
                         connector.discardConnection(connection);
                     }
@@ -92,12 +115,45 @@ public final class RedisSource implements LookupSource {
                 .exceptionally(failure -> {
                     throw translateFailure(failure);
                 })
-                .thenApply(hashes -> new LookupResult(UNKNOWN_VERSION, decoder.decodeRows(hashes)));
+                .thenApply(replies -> {
+                    pipelineSizes.recordReplies(projection, replies);
+                    return new LookupResult(UNKNOWN_VERSION, decoder.decodeRows(replies));
+                })
+                .whenComplete((_, _) -> {
+                    var _ = openedReader.thenAccept(HashReader::close);
+                });
     }
 
     @Override
     public void close() {
         connector.close();
+    }
+
+    private static CompletableFuture<List<HashReply>> readCurrentHashes(
+            Session session, HashReader reader, List<byte[]> keys, long freshNanos) {
+        CompletableFuture<List<HashReply>> replies = reader.readHashes(keys);
+        PrimaryCheck check = session.primaryCheck();
+        return check == null
+                ? replies
+                : Futures.whenAllSucceed(List.of(replies, check.confirmPrimaries(keys, freshNanos)))
+                        .thenCompose(_ -> replies);
+    }
+
+    /** A connection stays open after the loss of its server's power, or of an address translation on the way. */
+    private void discardIfSilent(CompletableFuture<Session> connection, CompletableFuture<?> replies, long startNanos) {
+        var _ = replies.copy()
+                .orTimeout(
+                        startNanos + RedisConnector.SILENCE_TIMEOUT.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .whenComplete((_, _) -> {
+                    if (replies.isDone()) {
+                        return;
+                    }
+                    if (lastReplyNanos - startNanos > 0) {
+                        discardIfSilent(connection, replies, lastReplyNanos);
+                    } else if (isReplacementAllowed.getAndSet(false)) {
+                        connector.discardConnection(connection);
+                    }
+                });
     }
 
     private RedisTable findTable(Projection projection) {
@@ -126,16 +182,35 @@ public final class RedisSource implements LookupSource {
         if (cause instanceof ZaffreException categorized) {
             return categorized;
         }
-        String message = cause instanceof TimeoutException ? "no response" : String.valueOf(cause.getMessage());
-        boolean isPermanent = cause instanceof GeneralSecurityException
-                || (cause instanceof RedisCommandExecutionException
-                        && !TRANSIENT_ERROR.matcher(message).lookingAt());
+        // A failure to read a cluster's topology has the failure of each node as a suppressed exception.
+        Optional<Throwable> refusal = Stream.concat(
+                        Stream.of(cause),
+                        Throwables.getCausalChain(failure).stream()
+                                .flatMap(link -> Stream.of(link.getSuppressed()))
+                                .map(Throwables::getRootCause))
+                .filter(this::isPermanent)
+                .findFirst();
+        Throwable reason = refusal.orElse(cause);
+        // The client masks a password with one asterisk for each character.
+        String message = reason instanceof TimeoutException
+                ? "no response"
+                : String.valueOf(reason.getMessage()).replaceAll("\\*+@", "***@");
         String addresses = configuration.endpoints().stream()
                 .map(endpoint -> endpoint.getHost() + ":" + endpoint.getPort())
                 .collect(Collectors.joining(", "));
         return new ZaffreException(
-                isPermanent ? ErrorCode.INVALID_CONFIGURATION : ErrorCode.LOOKUP_FAILED,
+                refusal.isPresent() ? ErrorCode.INVALID_CONFIGURATION : ErrorCode.LOOKUP_FAILED,
                 "Redis at " + addresses + ": " + message,
                 failure);
+    }
+
+    /** The nodes of a cluster may redirect to each other while they disagree about a slot. */
+    private boolean isPermanent(Throwable cause) {
+        String message = String.valueOf(cause.getMessage());
+        boolean isRedirection = configuration.cluster() && (message.startsWith("MOVED") || message.startsWith("ASK"));
+        return cause instanceof GeneralSecurityException
+                || (cause instanceof RedisCommandExecutionException
+                        && !isRedirection
+                        && !TRANSIENT_ERROR.matcher(message).lookingAt());
     }
 }

@@ -24,6 +24,11 @@ public interface LookupSource extends AutoCloseable {
     /** Returns the lookup tables, with the row count and the data version of one shard. */
     CompletableFuture<List<TableSchema>> describeTables(int shardIndex, Duration timeout);
 
+    /** Returns false if {@link #fetchVersion} gives {@link #UNKNOWN_VERSION} without asking the store. */
+    default boolean hasVersions() {
+        return true;
+    }
+
     /** Returns the data version of one shard of a table. It changes whenever a row does, and never repeats. */
     CompletableFuture<String> fetchVersion(String tableName, int shardIndex, Duration timeout);
 

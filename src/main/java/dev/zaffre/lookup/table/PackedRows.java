@@ -36,7 +36,7 @@ public final class PackedRows implements LookupRows {
     public PackedRows(RowFormat format, MemoryContext memory) {
         this.format = format;
         this.memory = memory;
-        fetchedRows = new RowBlock(format, memory);
+        fetchedRows = RowBlock.createBounded(format, memory);
     }
 
     /** Replaces the content by {@code count} of {@code newEntries}. Each unresolved one needs a {@link #setHeader}. */

@@ -9,6 +9,10 @@ import java.util.Objects;
 
 /** A reusable array of packed rows. Not thread-safe. */
 public final class RowBlock implements LookupRows {
+    /** The string bytes of several rows in a bounded block. A single row may be larger. */
+    public static final long MAX_BOUNDED_BYTE_COUNT = 16 << 20;
+
+    private final long maxStringByteCount;
     private final MemoryContext memory;
     private final StringHeap heap;
     private RowFormat format;
@@ -16,9 +20,19 @@ public final class RowBlock implements LookupRows {
     private int rowCount;
 
     public RowBlock(RowFormat format, MemoryContext memory) {
+        this(format, memory, StringHeap.MAX_BYTE_COUNT);
+    }
+
+    private RowBlock(RowFormat format, MemoryContext memory, long maxStringByteCount) {
+        this.maxStringByteCount = maxStringByteCount;
         this.format = format;
         this.memory = memory;
         this.heap = new StringHeap(memory);
+    }
+
+    /** Returns a block that throws MEMORY_LIMIT_EXCEEDED above {@link #MAX_BOUNDED_BYTE_COUNT}. */
+    public static RowBlock createBounded(RowFormat format, MemoryContext memory) {
+        return new RowBlock(format, memory, MAX_BOUNDED_BYTE_COUNT);
     }
 
     /** Replaces the content by {@code newRowCount} EMPTY rows. */
@@ -26,7 +40,7 @@ public final class RowBlock implements LookupRows {
         long byteCount = (long) newFormat.getRowSize() * newRowCount;
         rows = memory.grow(rows, byteCount);
         rows.slice(0, byteCount).fill((byte) 0);
-        heap.reset();
+        heap.reset(newRowCount > 1 ? maxStringByteCount : StringHeap.MAX_BYTE_COUNT);
         format = newFormat;
         rowCount = newRowCount;
     }

@@ -10,11 +10,12 @@ import dev.zaffre.memory.NativeMemory;
 
 /** Length-prefixed strings, each identified by a 27-bit offset in units of 4 bytes. Adding a string may move all of them. */
 public final class StringHeap {
-    private static final long MAX_BYTE_COUNT = (long) Integer.BYTES << (RowField.REFERENCE_BIT_COUNT - 1);
+    static final long MAX_BYTE_COUNT = (long) Integer.BYTES << (RowField.REFERENCE_BIT_COUNT - 1);
 
     private final MemoryContext memory;
     private Buffer buffer = Buffer.EMPTY;
     private int byteCount;
+    private long maxByteCount = MAX_BYTE_COUNT;
 
     StringHeap(MemoryContext memory) {
         this.memory = memory;
@@ -32,10 +33,11 @@ public final class StringHeap {
     int addString(long address, int length) {
         int offset = Math.ceilDiv(byteCount, Integer.BYTES);
         long endOffset = 4L * offset + Integer.BYTES + length;
-        if (endOffset > MAX_BYTE_COUNT) {
+        if (endOffset > maxByteCount) {
             throw new ZaffreException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                    "A block of lookup rows needs " + Units.formatSize(endOffset) + " for strings; the limit is 512MB");
+                    "A block of lookup rows needs " + Units.formatSize(endOffset) + " for strings; the limit is "
+                            + Units.formatSize(maxByteCount));
         }
         buffer = memory.grow(buffer, endOffset);
         NativeMemory.setInt(buffer.address() + 4L * offset, length);
@@ -56,7 +58,8 @@ public final class StringHeap {
         return NativeMemory.getInt(buffer.address() + 4L * offset);
     }
 
-    void reset() {
+    void reset(long newMaxByteCount) {
+        maxByteCount = newMaxByteCount;
         byteCount = 0;
     }
 

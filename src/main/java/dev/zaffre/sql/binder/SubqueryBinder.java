@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -134,8 +135,12 @@ final class SubqueryBinder {
         if (key != null && lookup == null && Decorrelator.findFreeIds(query).isEmpty()) {
             return bindNullAwareMark(key, query);
         }
-        boolean comparesLookupKey =
-                key != null && lookup != null && parts.inline(key.right()).equals(lookup.findLookupKey());
+        boolean comparesLookupKey = key != null
+                && lookup != null
+                && new JoinKey(key.left(), parts.inline(key.right()), key.nullSafe())
+                        .removeRightCast()
+                        .right()
+                        .equals(lookup.findLookupKey());
         Relation rows = comparesLookupKey ? query : context.repeatability.makeRepeatable(query, List.of(comparison));
         Expression isTrue = bindExists(new Filter(rows, Scalars.toConjuncts(comparison)));
         Expression isUnknown = comparesLookupKey && key != null && lookup != null
@@ -149,35 +154,58 @@ final class SubqueryBinder {
 
     /**
      * Returns whether any row of {@code lookup} passes {@code filters}, which decides a comparison of NULL with its keys. The
-     * table cannot be scanned, so the result is an error unless a sample of {@code probeKey} finds such a row.
+     * table cannot be scanned, so the result is an error unless a value of {@code probeKey} finds such a row. Values
+     * beyond a sample are looked up only if the sample has found none and their table has a NULL.
      */
     private Expression testHasRows(Scan lookup, List<Expression> filters, Expression probeKey) {
-        if (filters.isEmpty()) {
+        if (filters.isEmpty() && lookup.table().hasExactRowCount()) {
             return Literal.of(Type.BOOLEAN, lookup.table().rowCount() > 0);
         }
         Expression error = Scalars.raise(
                 Type.BOOLEAN,
                 ErrorCode.UNSUPPORTED,
-                "Comparing NULL with the filtered keys of the lookup table '"
+                "Comparing NULL with the " + (filters.isEmpty() ? "" : "filtered ") + "keys of the lookup table '"
                         + lookup.table().name() + "' requires a scan. Exclude NULL or use EXISTS");
         Scan source = inputs.stream()
                 .flatMap(input -> findStoredScans(input, probeKey))
                 .findFirst()
                 .orElse(null);
-        Relation passingRows = new Filter(lookup, filters);
+        Relation passingRows = Relations.filter(lookup, filters);
         if (source == null
                 || Scalars.canFail(probeKey)
                 || filters.stream().anyMatch(Scalars::canFail)
                 || !Decorrelator.findFreeIds(passingRows).isEmpty()) {
             return error;
         }
+        BiFunction<Relation, Expression, Relation> selectMatches = (rows, key) -> new Join(
+                JoinKind.SEMI,
+                rows,
+                passingRows,
+                List.of(Coercions.compare(ScalarFunction.EQUAL, key, requireNonNull(lookup.findLookupKey()))));
+        Supplier<Relation> sampleMatches = () -> deriveFromCopy(
+                source,
+                probeKey,
+                (scan, key) -> selectMatches.apply(context.repeatability.createSample(scan, KEY_SAMPLE_SIZE), key));
+        Expression hasMatch = bindExists(sampleMatches.get());
+        if (source.table().rowCount() > KEY_SAMPLE_SIZE) {
+            Relation nullRows = deriveFromCopy(
+                    source, probeKey, (scan, key) -> new Filter(scan, List.of(test(ScalarFunction.IS_NULL, key))));
+            Relation otherMatches = deriveFromCopy(source, probeKey, (scan, key) -> {
+                SubqueryBinder binder = new SubqueryBinder(context, List.of(scan));
+                List<Expression> conditions =
+                        List.of(binder.bindExists(nullRows), not(binder.bindExists(sampleMatches.get())));
+                return selectMatches.apply(new Filter(binder.getInput(0), conditions), key);
+            });
+            hasMatch = or(List.of(hasMatch, bindExists(otherMatches)));
+        }
+        return Scalars.choose(hasMatch, Scalars.TRUE, error);
+    }
+
+    /** Applies {@code derivation} to a copy of {@code source} with new columns, and to {@code value} in those columns. */
+    private Relation deriveFromCopy(Scan source, Expression value, BiFunction<Scan, Expression, Relation> derivation) {
         Map<ColumnReference, ColumnReference> copies = new LinkedHashMap<>();
-        Relation sample =
-                context.repeatability.createSample(Relations.copyScan(source, columns, copies), KEY_SAMPLE_SIZE);
-        Expression isMatch = test(
-                ScalarFunction.EQUAL, Scalars.substitute(probeKey, copies), requireNonNull(lookup.findLookupKey()));
-        return Scalars.choose(
-                bindExists(new Join(JoinKind.SEMI, sample, passingRows, List.of(isMatch))), Scalars.TRUE, error);
+        Scan copy = Relations.copyScan(source, columns, copies);
+        return derivation.apply(copy, Scalars.substitute(value, copies));
     }
 
     /** Returns the scans of stored tables below {@code relation} that have the columns of {@code value}. */

@@ -9,8 +9,10 @@ import static dev.zaffre.sql.logical.Scalars.readsOnly;
 import static dev.zaffre.sql.logical.Scalars.test;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Relation.Join;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A join condition that equates an expression of the left side with one of the right side. */
 public record JoinKey(Expression left, Expression right, boolean nullSafe) {
+    /** From this value on, several integers convert to one DOUBLE. */
+    private static final double MIN_INEXACT_DOUBLE = 0x1p53;
+
     /** Returns the key that {@code condition} is, given the columns of the right side; absent if it is none. */
     public static @Nullable JoinKey match(Expression condition, BitSet rightIds) {
         boolean nullSafe = isCall(condition, ScalarFunction.IS_NOT_DISTINCT_FROM);
@@ -54,10 +59,45 @@ public record JoinKey(Expression left, Expression right, boolean nullSafe) {
         if (!(right instanceof Scan scan) || scan.table().lookupKey() == null) {
             return null;
         }
-        return list(conditions, Relations.findOutputs(scan)).stream()
+        List<JoinKey> keys = list(conditions, Relations.findOutputs(scan));
+        return Stream.concat(keys.stream(), keys.stream().map(JoinKey::removeRightCast))
                 .filter(key -> !key.nullSafe && key.right.equals(scan.findLookupKey()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    public JoinKey swapSides() {
+        return new JoinKey(right, left, nullSafe);
+    }
+
+    /**
+     * If the right side widens an exact column, returns a key on that column whose left side is the only value that can
+     * match. It may be rounded, so the original condition must still be tested. Otherwise returns this key.
+     */
+    public JoinKey removeRightCast() {
+        if (nullSafe
+                || !isCall(right, ScalarFunction.CAST)
+                || !(((Call) right).arguments().getFirst() instanceof ColumnReference column)
+                || !Types.isWholeNumber(column.type())
+                || !(right.type().isExactNumeric() || right.type().equals(Type.DOUBLE))
+                || !Types.isWidening(column.type(), right.type())) {
+            return this;
+        }
+        Expression candidate = Scalars.call(ScalarFunction.TRY_CAST, column.type(), left);
+        double maximum = Types.getMaximum(column.type()).doubleValue();
+        if (right.type().equals(Type.DOUBLE) && maximum >= MIN_INEXACT_DOUBLE) {
+            Expression magnitude = Scalars.call(ScalarFunction.ABS, Type.DOUBLE, left);
+            Expression isAmbiguous = and(List.of(
+                    test(ScalarFunction.GREATER_THAN_OR_EQUAL, magnitude, Literal.of(Type.DOUBLE, MIN_INEXACT_DOUBLE)),
+                    test(ScalarFunction.LESS_THAN_OR_EQUAL, magnitude, Literal.of(Type.DOUBLE, maximum))));
+            Expression error = Scalars.raise(
+                    column.type(),
+                    ErrorCode.UNSUPPORTED,
+                    "A DOUBLE of magnitude 2^53 or more equals several keys of a lookup table. Cast it to "
+                            + column.type());
+            candidate = choose(isAmbiguous, error, candidate);
+        }
+        return new JoinKey(candidate, column, false);
     }
 
     /** Returns the left side in the encoding of the right side, or NULL where no right value can equal it. */

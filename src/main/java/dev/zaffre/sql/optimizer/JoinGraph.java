@@ -110,7 +110,11 @@ final class JoinGraph {
                 || keys.isEmpty()
                 || leaves.stream()
                         .noneMatch(leaf -> leaf instanceof Scan scan
-                                && keys.getFirst().left().equals(scan.findLookupKey()))) {
+                                && keys.getFirst()
+                                        .swapSides()
+                                        .removeRightCast()
+                                        .right()
+                                        .equals(scan.findLookupKey()))) {
             return false;
         }
         JoinKey key = keys.getFirst();
@@ -125,7 +129,9 @@ final class JoinGraph {
         Decomposition right = Decomposition.of(join.right());
         if (right.base() instanceof Scan scan && right.conjuncts().isEmpty()) {
             List<Expression> scanConditions = right.inlineConjuncts(conditions);
-            List<JoinKey> keys = JoinKey.list(scanConditions, Relations.findOutputs(scan));
+            List<JoinKey> keys = JoinKey.list(scanConditions, Relations.findOutputs(scan)).stream()
+                    .map(key -> scan.table().lookupKey() == null ? key : key.removeRightCast())
+                    .toList();
             if (!keys.isEmpty()
                     && keys.stream().allMatch(key -> !key.nullSafe() && key.right() instanceof ColumnReference)) {
                 if (join.kind() == JoinKind.LEFT) {

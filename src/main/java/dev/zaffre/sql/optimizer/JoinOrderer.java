@@ -5,6 +5,7 @@ import static dev.zaffre.sql.logical.Scalars.readsOnly;
 import static dev.zaffre.sql.logical.Scalars.test;
 
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
@@ -19,6 +20,7 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.JoinGraph.Step;
 import java.util.ArrayList;
@@ -94,23 +96,67 @@ final class JoinOrderer {
     /** Joins a lookup table whose filter lists its keys with those keys. */
     private Relation supplyConstantKeys(Scan scan) {
         ColumnReference key = scan.findLookupKey();
+        if (key == null) {
+            return scan;
+        }
         for (Expression filter : scan.filters()) {
-            List<Literal> values = Comparisons.listEqualValues(filter);
-            if (key != null && !values.isEmpty() && key.equals(Comparisons.findComparedColumn(filter))) {
+            List<Literal> values = listCandidateKeys(filter, scan, key);
+            if (!values.isEmpty()) {
                 ColumnReference value = columns.create(key);
-                List<Expression> otherFilters = scan.filters().stream()
-                        .filter(other -> !other.equals(filter))
+                List<Expression> remainingFilters = scan.filters().stream()
+                        .filter(other -> !other.equals(filter) || !isKeyList(filter, key))
                         .toList();
                 return new Join(
                         JoinKind.INNER,
                         new Values(
                                 List.of(value),
                                 values.stream().distinct().map(List::of).toList()),
-                        new Scan(scan.table(), scan.columns(), otherFilters),
+                        new Scan(scan.table(), scan.columns(), remainingFilters),
                         List.of(test(ScalarFunction.EQUAL, value, key)));
             }
         }
         return scan;
+    }
+
+    private static boolean isKeyList(Expression filter, ColumnReference key) {
+        return key.equals(Comparisons.findComparedColumn(filter))
+                && !Comparisons.listEqualValues(filter).isEmpty();
+    }
+
+    /** Returns all keys that may pass {@code filter}, with NULL for a constant beyond their type; none if it lists no keys. */
+    private static List<Literal> listCandidateKeys(Expression filter, Scan scan, ColumnReference key) {
+        if (isKeyList(filter, key)) {
+            return Comparisons.listEqualValues(filter);
+        }
+        List<Expression> alternatives = listAlternatives(filter);
+        if (!alternatives.isEmpty()) {
+            List<List<Literal>> lists = alternatives.stream()
+                    .map(alternative -> listCandidateKeys(alternative, scan, key))
+                    .toList();
+            return lists.contains(List.of())
+                    ? List.of()
+                    : lists.stream().flatMap(List::stream).toList();
+        }
+        JoinKey equality = JoinKey.findLookupKey(scan, List.of(filter));
+        return equality != null
+                        && Scalars.call(ScalarFunction.TRY_CAST, key.type(), equality.left()) instanceof Literal value
+                ? List.of(value)
+                : List.of();
+    }
+
+    /** Returns the operands of OR, or the equalities of IN; otherwise none. */
+    private static List<Expression> listAlternatives(Expression filter) {
+        return switch (filter) {
+            case Call call when call.function() == ScalarFunction.OR -> call.arguments();
+            case Call call
+            when call.function() == ScalarFunction.IN ->
+                call.arguments().stream()
+                        .skip(1)
+                        .map(value ->
+                                test(ScalarFunction.EQUAL, call.arguments().getFirst(), value))
+                        .toList();
+            default -> List.of();
+        };
     }
 
     private Relation buildChain(JoinGraph graph) {

@@ -109,11 +109,12 @@ public final class QueryParser {
                 : new QueryParser(tables, functionNames);
     }
 
-    /** Throws DATA_CORRUPT if the files of {@code table} could not be imported. */
+    /** Throws DATA_CORRUPT if the files of {@code table} could not be imported, and INVALID_SQL if its name is ambiguous. */
     public static void requireReadable(TableSchema table) {
         String failure = table.failure();
         if (failure != null) {
-            throw new ZaffreException(ErrorCode.DATA_CORRUPT, failure);
+            throw new ZaffreException(
+                    table.lookupKey() == null ? ErrorCode.DATA_CORRUPT : ErrorCode.INVALID_SQL, failure);
         }
     }
 

@@ -68,6 +68,11 @@ final class RedisServer implements AutoCloseable {
         return runProgram(commands + "\n", "redis-cli", "-c", "-p", "" + port, "--no-auth-warning", "-a", PASSWORD);
     }
 
+    /** Stops the process, whose port still accepts connections. */
+    void pauseProcess() {
+        runProgram("", "sh", "-c", "kill -STOP " + process.pid());
+    }
+
     /** Kills the server. */
     @Override
     public void close() {

@@ -23,6 +23,7 @@ import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.testing.NodeEndpoints;
 import dev.zaffre.testing.OperatorHarness;
+import io.lettuce.core.cluster.SlotHash;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -163,7 +164,9 @@ class RedisSourceTest {
 
     @Test
     void aShortTimeoutDoesNotFailTheOtherRequestsOfTheConnection() throws IOException {
-        startServerAndService().runCommands("CLIENT PAUSE 300");
+        RedisServer server = startServerAndService();
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        server.runCommands("CLIENT PAUSE 300");
         LookupRequest request = new LookupRequest(new Projection("profiles", Type.BIGINT, List.of()), 0, true);
         try (RedisSource source = new RedisSource(configuration);
                 OperatorHarness harness = new OperatorHarness(16);
@@ -247,6 +250,107 @@ class RedisSourceTest {
         servers.getLast().close();
         servers.getLast().start();
         assertThat(joinProfiles(keys, "name")).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void aReplacedPrimaryThatStillServesItsSlotsIsNotRead() throws IOException {
+        startCluster(3);
+        servers.forEach(server -> server.runCommands("CONFIG SET cluster-require-full-coverage no"));
+        int formerIndex = SlotHash.getSlot("p:1") * 3 / SLOT_COUNT;
+        RedisServer former = servers.get(formerIndex);
+        List<RedisServer> others =
+                servers.stream().filter(server -> !server.equals(former)).toList();
+        RedisServer successor = others.getFirst();
+        former.runCommands("HSET p:1 age 1");
+        startClusterService(successor.getUri());
+        assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(1L));
+
+        // Nodes ignore the messages of those that they have forgotten, as if the network were partitioned.
+        for (RedisServer other : others) {
+            other.runCommands("CLUSTER FORGET " + former.runCommands("CLUSTER MYID"));
+            former.runCommands("CLUSTER FORGET " + other.runCommands("CLUSTER MYID"));
+        }
+        successor.runCommands("CLUSTER ADDSLOTS " + SlotHash.getSlot("p:1") + "\nHSET p:1 age 2");
+
+        assertThat(former.runCommands("HGET p:1 age").strip()).isEqualTo("1");
+        assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(2L));
+    }
+
+    @Test
+    void aSilentNodeDoesNotFailTheLookupsOfOtherNodes() throws IOException {
+        startCluster(3);
+        int ownerIndex = SlotHash.getSlot("p:1") * 3 / SLOT_COUNT;
+        servers.get(ownerIndex).runCommands("HSET p:1 age 1");
+        servers.forEach(server -> server.runCommands("CONFIG SET cluster-require-full-coverage no"));
+        servers.get((ownerIndex + 1) % 3).pauseProcess();
+        startClusterService(servers.get(ownerIndex).getUri());
+
+        assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(1L));
+    }
+
+    @Test
+    void wrongPasswordOfAClusterIsNotRetried() throws IOException {
+        RedisServer server =
+                startServer("--cluster-enabled", "yes", "--cluster-port", "" + NodeEndpoints.findFreePort());
+        startClusterService(server.getUri().replace("@", "-wrong@"));
+
+        assertThatThrownBy(() -> joinProfiles(List.of(1L), "age"))
+                .hasMessageStartingWith("A lookup failed")
+                .hasMessageContaining("WRONGPASS")
+                .hasMessageNotContaining("****");
+    }
+
+    @Test
+    void aSilentConnectionIsReplacedBeforeTheLookupTimesOut() throws IOException {
+        RedisServer server = startServer();
+        server.runCommands("HSET p:1 age 1");
+        startService("\"endpoints\": [\"" + server.getUri() + "\"]", Map.of("lookup.timeout", "25s"));
+        assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(1L));
+        RedisServer successor = startServer();
+
+        server.runCommands("CONFIG SET port " + NodeEndpoints.findFreePort());
+        server.pauseProcess();
+        successor.runCommands("HSET p:1 age 2\nCONFIG SET port " + server.port);
+
+        assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(2L));
+    }
+
+    @Test
+    void undeclaredValuesAreNotTransferred() throws IOException {
+        RedisServer server = startServerAndService();
+        server.runCommands("HSET p:1 undeclared x");
+
+        assertThat(joinProfiles(List.of(1L, 2L), "id")).containsExactly(List.of(1L));
+        assertThat(joinProfiles(List.of(1L, 2L), "id", "age")).containsExactly(Arrays.asList(1L, null));
+        assertThat(server.runCommands("INFO commandstats")).contains("hmget").doesNotContain("hgetall");
+    }
+
+    @Test
+    void aRequestLeavesTheKeysBeyondItsBudgetUnprocessed() throws IOException {
+        startServerAndService()
+                .runCommands(
+                        "EVAL \"for key = 1, 3 do redis.call('HSET', 'p:' .. key, 'name', string.rep('x', 3e6)) end\" 0");
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        Projection projection = new Projection("profiles", Type.BIGINT, List.of(new Column("name", Type.VARCHAR)));
+        try (RedisSource source = new RedisSource(configuration);
+                OperatorHarness harness = new OperatorHarness(16);
+                MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            Batch keys = harness.createBatch(List.of(Type.BIGINT), List.of(List.of(1L), List.of(2L), List.of(3L)));
+
+            LookupResult result = source.fetchRows(
+                            new LookupRequest(projection, 0, true), keys, memory, Duration.ofSeconds(30))
+                    .join();
+
+            assertThat(result.getStatus(0)).isEqualTo(LookupResult.FOUND);
+            assertThat(result.getStatus(1)).isEqualTo(LookupResult.UNPROCESSED);
+        }
+        assertThat(joinProfiles(List.of(1L, 2L, 3L, 4L), "name"))
+                .extracting(row -> row.getFirst().toString().length())
+                .containsExactly(3_000_000, 3_000_000, 3_000_000);
+    }
+
+    private void startClusterService(String uri) throws IOException {
+        startService("\"cluster\": true, \"endpoints\": [\"" + uri + "\"]", Map.of("lookup.timeout", "25s"));
     }
 
     private void startCluster(int nodeCount) throws IOException {

@@ -1,0 +1,88 @@
+package dev.zaffre.lookup;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.ZaffreException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Measures for how long one shard has left all attempts of a node unanswered. Thread-safe. */
+final class OutageTimer {
+    /** After this long without an attempt in flight, the shard may have recovered unnoticed. */
+    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final String NO_RESPONSE = "no response";
+
+    /** Increases with each response. An attempt that began before the last response says nothing about the shard. */
+    @GuardedBy("this")
+    private long responseCount;
+
+    @GuardedBy("this")
+    private int inFlightCount;
+
+    @GuardedBy("this")
+    private long startNanos;
+
+    /** When the measurement ends unless an attempt is in flight. */
+    @GuardedBy("this")
+    private long expiryNanos = System.nanoTime();
+
+    @GuardedBy("this")
+    private long nextProbeNanos = System.nanoTime();
+
+    @GuardedBy("this")
+    private String lastError = NO_RESPONSE;
+
+    /** Returns a future like {@code attempt}, which completes after the outcome is recorded. A refusal is a response. */
+    <T> CompletableFuture<T> trackAttempt(CompletableFuture<T> attempt) {
+        long earlierResponseCount = recordStart();
+        return attempt.whenComplete((_, failure) ->
+                recordEnd(earlierResponseCount, failure == null ? null : ZaffreException.from(failure)));
+    }
+
+    /** Returns the duration of the current outage, or 0. */
+    synchronized long getElapsedNanos() {
+        return isRunning() ? System.nanoTime() - startNanos : 0;
+    }
+
+    synchronized String getLastError() {
+        return lastError;
+    }
+
+    /** Returns whether it is the caller's turn to test whether the outage has ended. */
+    synchronized boolean tryStartProbe() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextProbeNanos < 0) {
+            return false;
+        }
+        nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        return true;
+    }
+
+    @GuardedBy("this")
+    private boolean isRunning() {
+        return inFlightCount > 0 || System.nanoTime() - expiryNanos < 0;
+    }
+
+    private synchronized long recordStart() {
+        if (!isRunning()) {
+            startNanos = System.nanoTime();
+        }
+        inFlightCount++;
+        return responseCount;
+    }
+
+    private synchronized void recordEnd(long earlierResponseCount, @Nullable ZaffreException failure) {
+        if (failure == null || !failure.getCode().isRetryable()) {
+            lastError = NO_RESPONSE;
+            responseCount++;
+            inFlightCount = 0;
+            expiryNanos = System.nanoTime();
+        } else if (earlierResponseCount == responseCount) {
+            lastError = failure.getMessage();
+            inFlightCount--;
+            expiryNanos = System.nanoTime() + MAX_IDLE_NANOS;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.zaffre.lookup.redis;
+
+import dev.zaffre.lookup.source.LookupResult;
+import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.output.CommandOutput;
+import io.lettuce.core.protocol.CommandType;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The reply to HMGET, HLEN, HKEYS or HGETALL for one key. It keeps only the requested fields, within a budget. */
+final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
+    private final CommandType type;
+    private final List<ByteBuffer> fieldNames;
+    private final ReplyBudget budget;
+    private final byte[] @Nullable [] values;
+    private long elementCount;
+    private long byteCount;
+    /** The index in {@code fieldNames} of the last name in the reply, or -1. */
+    private int fieldIndex;
+
+    private boolean hasRequestedField;
+    private boolean isIncomplete;
+
+    HashReply(CommandType type, List<ByteBuffer> fieldNames, ReplyBudget budget) {
+        super(ByteArrayCodec.INSTANCE, true);
+        this.type = type;
+        this.fieldNames = fieldNames;
+        this.budget = budget;
+        values = new byte[fieldNames.size()][];
+    }
+
+    @Override
+    public void set(long fieldCount) {
+        elementCount = fieldCount;
+    }
+
+    @Override
+    public void set(@Nullable ByteBuffer element) {
+        if (type == CommandType.HMGET) {
+            storeValue((int) elementCount, element);
+        } else if (type == CommandType.HKEYS) {
+            // The field was written after HMGET had missed it.
+            isIncomplete |= fieldNames.contains(element);
+        } else if (elementCount % 2 == 0) {
+            fieldIndex = fieldNames.indexOf(element);
+        } else if (fieldIndex >= 0) {
+            storeValue(fieldIndex, element);
+        }
+        elementCount++;
+    }
+
+    /** Returns a status of {@link LookupResult}. To HMGET, a hash without any requested field is ABSENT too. */
+    int getStatus() {
+        if (isIncomplete) {
+            return LookupResult.UNPROCESSED;
+        }
+        boolean exists = type == CommandType.HMGET ? hasRequestedField : elementCount > 0;
+        return exists ? LookupResult.FOUND : LookupResult.ABSENT;
+    }
+
+    byte @Nullable [] getValue(int index) {
+        return isIncomplete ? null : values[index];
+    }
+
+    /** Returns the size of the requested values, including those that were not kept. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    private void storeValue(int index, @Nullable ByteBuffer value) {
+        if (value == null) {
+            return;
+        }
+        isIncomplete = isIncomplete || !budget.tryReserve(value.remaining(), !hasRequestedField);
+        hasRequestedField = true;
+        byteCount += value.remaining();
+        if (!isIncomplete) {
+            values[index] = codec.decodeValue(value);
+        }
+    }
+}
