@@ -27,5 +27,7 @@ from a minority need `--abandon`.
 
 ## Tests
 
-`CatalogRecoveryTest.aQuorumThatReturnsDuringARecoveryLosesNoCommit` and `aRecoveryWithAMinorityIsRefusedAndItsVotersVoteAgain`.
-`CatalogSimulationTest` runs recoveries at random, and has its earlier 40 seeds again; it had been cut to 20.
+`CatalogRecoveryTest.aQuorumThatReturnsDuringARecoveryConfirmsNothingBeforeItsEnd` and `aRecoveryWithAMinorityIsRefusedAndItsVotersVoteAgain`.
+`CatalogSimulationTest` runs recoveries at random, and has its earlier 40 seeds again; it had been cut to 20. A first version of the
+fence's test only checked for lost commits, and also passed without the fence, probably because the nodes now refuse a history that
+lacks their commits.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Chooses the disk from which a stopped cluster continues, by the rules of {@link Branch}. */
 public final class StoredBranches {
@@ -17,6 +18,10 @@ public final class StoredBranches {
             List<String> voterIds = newest.group().listVoterIds();
             return createBranch(
                     newest, 2 * voterIds.stream().filter(nodeIds::contains).count() <= voterIds.size());
+        }
+
+        boolean includes(Candidate other) {
+            return toBranch().includes(other.toBranch());
         }
 
         boolean yieldsTo(Candidate other) {
@@ -36,10 +41,7 @@ public final class StoredBranches {
         List<Candidate> candidates = disksByFingerprint.values().stream()
                 .map(disks -> new Candidate(disks.keySet(), Collections.max(disks.values(), StoredGroup.RECENCY)))
                 .toList();
-        List<Candidate> heads = candidates.stream()
-                .filter(candidate ->
-                        candidates.stream().noneMatch(other -> other.toBranch().includes(candidate.toBranch())))
-                .toList();
+        List<Candidate> heads = listHeads(candidates);
         return heads.stream()
                 .filter(head -> heads.stream().allMatch(other -> other.equals(head) || other.yieldsTo(head)))
                 .findFirst()
@@ -54,6 +56,22 @@ public final class StoredBranches {
     /** Returns whether {@code stored} may have commits that the history of the new group {@code next} lacks. */
     public static boolean hasDiverged(StoredGroup stored, VoterGroup next) {
         return !createBranch(new StoredGroup(next, null), true).includes(createBranch(stored, true));
+    }
+
+    /** Returns the newest group of each branch, with the nodes that are on that branch and on no other. */
+    private static List<Candidate> listHeads(List<Candidate> candidates) {
+        List<Candidate> heads = candidates.stream()
+                .filter(candidate -> candidates.stream().noneMatch(other -> other.includes(candidate)))
+                .map(head -> new Candidate(new TreeSet<>(head.nodeIds()), head.newest()))
+                .toList();
+        for (Candidate candidate : candidates) {
+            List<Candidate> successors =
+                    heads.stream().filter(head -> head.includes(candidate)).toList();
+            if (successors.size() == 1) {
+                successors.getFirst().nodeIds().addAll(candidate.nodeIds());
+            }
+        }
+        return heads;
     }
 
     private static Branch createBranch(StoredGroup stored, boolean isUnproven) {

@@ -39,7 +39,7 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void aQuorumThatReturnsDuringARecoveryLosesNoCommit() {
+    void aQuorumThatReturnsDuringARecoveryConfirmsNothingBeforeItsEnd() {
         workers.forEach(Machine::pause);
         history.runFor(Duration.ofSeconds(5));
         // Voters with full disks respond, but elect no leader until the recovery has read their logs.
@@ -50,10 +50,9 @@ class CatalogRecoveryTest {
 
         workers.forEach(worker -> worker.isDiskFull = false);
 
-        for (int index = 0; index < 20; index++) {
-            assertAppends(second);
-            history.runFor(Duration.ofMillis(200));
-        }
+        CompletableFuture<?> append = history.appendToken(second);
+        assertThat(history.runUntil(TIMEOUT, append::isDone)).isTrue();
+        assertThat(append).isCompleted();
         assertThat(recovery).isCompletedWithValue(true);
         assertAppends(first);
     }
@@ -132,6 +131,23 @@ class CatalogRecoveryTest {
         workers.getLast().disk = copy.getMachine(workers.getLast().id).disk;
 
         restartCluster(cluster, isOffline);
+
+        assertAppends(first);
+    }
+
+    @Test
+    void disksThatMissedAChangeOfTheVotersStillOutnumberACopy() {
+        SimulatedCluster copy = startCopy(true);
+        assertAppends(first);
+        assertAppends(first);
+        history.runFor(Duration.ofSeconds(2));
+        SimulatedCluster backup = new SimulatedCluster(cluster);
+        first.restart(first.disk);
+        history.runFor(TIMEOUT);
+        cluster.listMachines().subList(1, 4).forEach(machine -> machine.disk = backup.getMachine(machine.id).disk);
+        workers.getLast().disk = copy.getMachine(workers.getLast().id).disk;
+
+        cluster.startOffline();
 
         assertAppends(first);
     }
