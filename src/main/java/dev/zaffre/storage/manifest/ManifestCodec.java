@@ -1,5 +1,6 @@
 package dev.zaffre.storage.manifest;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -39,7 +40,12 @@ public final class ManifestCodec {
             List<NamedRequest> namedRequests,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-            List<ColumnUnit> durationUnits) {}
+            List<ColumnUnit> durationUnits) {
+        Header {
+            requireNonNull(schema, "schema");
+            clusteringKey = List.copyOf(clusteringKey);
+        }
+    }
 
     private ManifestCodec() {}
 
@@ -70,7 +76,7 @@ public final class ManifestCodec {
             throws IOException {
         byte[] firstBlob = reader.readBlob(blobIds.getFirst());
         if (MetadataCodec.isFormat3(firstBlob)) {
-            return MetadataCodec.decode(firstBlob, Format3Manifest.class).toManifest();
+            return MetadataCodec.decode(firstBlob, Format3Manifest.class, Format3Manifest::toManifest);
         }
         Header header = MetadataCodec.decode(firstBlob, Header.class);
         Map<@Nullable String, ManifestPart> partsByBlobId = new HashMap<>();
@@ -78,7 +84,11 @@ public final class ManifestCodec {
         List<ManifestPart> parts = new ArrayList<>();
         for (String blobId : blobIds.subList(1, blobIds.size())) {
             ManifestPart known = partsByBlobId.get(blobId);
-            parts.add(known != null ? known : readPart(blobId, reader));
+            parts.add(
+                    known != null
+                            ? known
+                            : MetadataCodec.decode(
+                                    reader.readBlob(blobId), ManifestPart.class, part -> compactPart(part, blobId)));
         }
         return new Manifest(
                 header.schema(),
@@ -90,15 +100,14 @@ public final class ManifestCodec {
                 requireNonNullElse(header.durationUnits(), List.of()));
     }
 
-    private static ManifestPart readPart(String blobId, BlobReader reader) throws IOException {
-        ManifestPart part = MetadataCodec.decode(reader.readBlob(blobId), ManifestPart.class);
+    private static ManifestPart compactPart(ManifestPart part, String blobId) {
         Interner<String> strings = Interners.newStrongInterner();
         Interner<ChunkStatistics> statistics = Interners.newStrongInterner();
         return new ManifestPart(
                 part.entries().stream()
                         .map(entry -> compactEntry(entry, strings, statistics))
                         .toList(),
-                part.statistics(),
+                Map.copyOf(part.statistics()),
                 blobId);
     }
 
@@ -107,7 +116,7 @@ public final class ManifestCodec {
             Manifest.Entry entry, Interner<String> strings, Interner<ChunkStatistics> statistics) {
         return new Manifest.Entry(
                 entry.fileId(),
-                entry.name(),
+                requireNonNull(entry.name()),
                 entry.size(),
                 List.copyOf(Lists.transform(entry.workerIds(), strings::intern)),
                 ImmutableIntArray.copyOf(entry.splitRowCounts()).asList(),

@@ -1,14 +1,18 @@
 package dev.zaffre.storage.manifest;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
+import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -23,6 +27,8 @@ public final class MetadataCodec {
     private static final int MIN_FORMAT_VERSION = 3;
     private static final int CHECKSUM_SIZE = 4;
     private static final int HEADER_SIZE = 8;
+    /** A decoded record is several times larger than its Smile encoding, so a larger one would exhaust the heap. */
+    private static final long MAX_INFLATED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     private MetadataCodec() {}
 
@@ -41,6 +47,24 @@ public final class MetadataCodec {
      * wrote may be the only record of a table, so they are INVALID_CONFIGURATION, which stops a starting node.
      */
     public static <T extends Record> T decode(byte[] bytes, Class<T> recordClass) throws IOException {
+        return decodeWithin(bytes, recordClass, MAX_INFLATED_BYTES);
+    }
+
+    /** Like {@link #decode(byte[], Class)}, followed by {@code conversion}, which throws if a component is missing or invalid. */
+    static <T extends Record, R> R decode(byte[] bytes, Class<T> recordClass, Function<T, R> conversion)
+            throws IOException {
+        T value = decode(bytes, recordClass);
+        try {
+            return conversion.apply(value);
+        } catch (RuntimeException e) {
+            ZaffreException error = createFormatError(recordClass, "a component is missing or invalid");
+            error.addSuppressed(e);
+            throw error;
+        }
+    }
+
+    static <T extends Record> T decodeWithin(byte[] bytes, Class<T> recordClass, long maxInflatedBytes)
+            throws IOException {
         ByteBuffer header = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_SIZE || header.getInt(0) != computeChecksum(bytes)) {
             throw new IOException("the " + bytes.length + " bytes do not match their checksum");
@@ -52,15 +76,22 @@ public final class MetadataCodec {
                     "the format version is " + version + ", expected " + MIN_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         InputStream body = new ByteArrayInputStream(bytes, HEADER_SIZE, bytes.length - HEADER_SIZE);
-
+        CountingInputStream content =
+                new CountingInputStream(ByteStreams.limit(new InflaterInputStream(body), maxInflatedBytes));
         try {
-
-            T value = Json.BINARY.readValue(new InflaterInputStream(body), recordClass);
+            T value = Json.BINARY.readValue(content, recordClass);
             if (value == null) {
                 throw createFormatError(recordClass, "it is null");
             }
             return value;
         } catch (JacksonException e) {
+            if (content.getCount() == maxInflatedBytes) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_CONFIGURATION,
+                        "A stored %s inflates to more than %s, which is the limit for this Java heap"
+                                .formatted(recordClass.getSimpleName(), Units.formatSize(maxInflatedBytes)),
+                        e);
+            }
             throw createFormatError(recordClass, e.getOriginalMessage());
         }
     }

@@ -9,6 +9,7 @@ import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.testing.Fuzzer;
+import dev.zaffre.testing.QueryRows;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,6 +19,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import java.util.zip.DeflaterOutputStream;
@@ -80,6 +84,31 @@ class StoredFormatTest {
         fuzzRecord(Files.readAllBytes(directory.resolve(StorageDirectory.CATALOG_NAME)), Format3Catalog.class);
         fuzzRecord(Files.readAllBytes(directory.resolve(StorageDirectory.getIndexName(fileId))), FileIndex.class);
         fuzzRecord(directory.readBlob(directory.listBlobIds().iterator().next()), Format3Manifest.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{\"entries\": [null]}", "{\"entries\": [{}]}", "{\"entries\": []}"})
+    void aManifestPartWithAMissingComponentIsRefused(String json) throws IOException {
+        ManifestCodec.EncodedManifest manifest = ManifestCodec.encode(Manifest.ofFailure("items", "no files"));
+        byte[] header = manifest.newBlobs().get(manifest.blobIds().getFirst());
+        byte[] part = addHeader(
+                Json.BINARY.writeValueAsBytes(Json.TEXT.readTree(json)),
+                ByteBuffer.wrap(header).getInt(4));
+
+        QueryRows.assertFailure(
+                ErrorCode.INVALID_CONFIGURATION,
+                () -> ManifestCodec.decode(List.of("header", "part"), Map.of("header", header, "part", part)::get));
+    }
+
+    @Test
+    void metadataThatInflatesBeyondTheLimitIsRefused() throws IOException {
+        record Values(List<Integer> values) {}
+        byte[] file = MetadataCodec.encode(new Values(Collections.nCopies(1 << 20, 0)));
+
+        assertThat(MetadataCodec.decodeWithin(file, Values.class, 2 << 20).values())
+                .hasSize(1 << 20);
+        assertThatThrownBy(() -> MetadataCodec.decodeWithin(file, Values.class, 1 << 20))
+                .hasMessageContaining("inflates to more than");
     }
 
     private static void fuzzRecord(byte[] file, Class<? extends Record> recordClass) throws Exception {
