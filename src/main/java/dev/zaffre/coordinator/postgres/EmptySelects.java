@@ -27,7 +27,8 @@ final class EmptySelects {
         int startIndex = 0;
         while (startIndex < nodes.size()) {
             int endIndex = findIndex(nodes, startIndex + 1, "select", "union", "intersect", "except");
-            if (endIndex == nodes.size() && hasSetOperation(nodes)) {
+            boolean isTrailingClause = matchesAt(nodes, startIndex, "order", "limit", "offset");
+            if (endIndex == nodes.size() && !isTrailingClause && hasSetOperation(nodes)) {
                 endIndex = findIndex(nodes, startIndex + 1, "order", "limit", "offset");
             }
             List<SqlNode> operand = nodes.subList(startIndex, endIndex);

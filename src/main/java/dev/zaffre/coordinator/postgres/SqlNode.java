@@ -19,9 +19,16 @@ record SqlNode(Token token, String source, List<SqlNode> children) {
 
     private static final int MAX_DEPTH = 100;
 
+    /** Rewriting allocates up to 1.3 KB for each token. */
+    private static final int MAX_TOKEN_COUNT = 30_000;
+
     /** Drops the qualifier {@code pg_catalog}, and joins {@code information_schema.name} into one word. */
     static List<SqlNode> parseNodes(String sql) {
         List<Token> tokens = Lexer.tokenize(sql);
+        if (tokens.size() > MAX_TOKEN_COUNT) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+                    "The catalog query has " + tokens.size() + " tokens, expected at most " + MAX_TOKEN_COUNT);
+        }
         Deque<List<SqlNode>> openLists = new ArrayDeque<>();
         List<SqlNode> nodes = new ArrayList<>();
         int index = 0;

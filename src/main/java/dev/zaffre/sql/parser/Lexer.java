@@ -1,5 +1,6 @@
 package dev.zaffre.sql.parser;
 
+import com.google.common.primitives.Ints;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.util.ArrayList;
@@ -125,7 +126,8 @@ public final class Lexer {
         if (hasNumberedParameter && questionMarkCount > 0) {
             throw start.createError(ErrorCode.INVALID_SQL, "A query cannot have both ? and $n parameters");
         }
-        if (!number.matches("[1-9]\\d{0,4}") || Integer.parseInt(number) > MAX_PARAMETER_COUNT) {
+        Integer value = Ints.tryParse(number);
+        if (value == null || number.startsWith("0") || value > MAX_PARAMETER_COUNT) {
             throw start.createError(
                     ErrorCode.INVALID_SQL,
                     "The parameter number is " + number + ", expected 1 to " + MAX_PARAMETER_COUNT);

@@ -82,6 +82,13 @@ class PostgresFuzzTest {
         });
     }
 
+    @Test
+    void aCatalogQueryWithTooManyTokensIsRefused() throws Exception {
+        FUZZER.assertRefuses(
+                toBytes("SELECT version()" + ",$1".repeat(60_000)),
+                input -> SqlNode.parseNodes(new String(input, UTF_8)));
+    }
+
     private static void fuzzParameter(PostgresType type, Formats formats, String value) throws Exception {
         FUZZER.assertSurvives(
                 toBytes(value),
