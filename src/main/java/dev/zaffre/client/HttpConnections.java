@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.TlsConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
@@ -33,6 +34,7 @@ final class HttpConnections implements AutoCloseable {
     private static final int ATTEMPT_COUNT = 3;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(5);
+    private static final Timeout HANDSHAKE_TIMEOUT = Timeout.ofSeconds(10);
     private static final Timeout READ_TIMEOUT = Timeout.of(FetchRequest.MAXIMUM_WAIT.plusSeconds(15));
 
     private final CloseableHttpClient client;
@@ -46,6 +48,9 @@ final class HttpConnections implements AutoCloseable {
         client = HttpClients.createMinimal(PoolingHttpClientConnectionManagerBuilder.create()
                 .setTlsSocketStrategy((socket, host, port, attachment, context) ->
                         tls.get().upgrade(socket, host, port, attachment, context))
+                .setDefaultTlsConfig(TlsConfig.custom()
+                        .setHandshakeTimeout(HANDSHAKE_TIMEOUT)
+                        .build())
                 .setMaxConnPerRoute(Integer.MAX_VALUE)
                 .setMaxConnTotal(Integer.MAX_VALUE)
                 .setDefaultConnectionConfig(ConnectionConfig.custom()

@@ -9,11 +9,14 @@ import dev.zaffre.client.FakeCoordinator.Result;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ZaffreClientTest {
     private static final Result THREE_ROWS =
@@ -30,6 +33,17 @@ class ZaffreClientTest {
     private final ZaffreClient client = new ZaffreClient(List.of(coordinator.getUrl()));
 
     ZaffreClientTest() throws IOException {}
+
+    @Test
+    @Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void passesOverACoordinatorThatDoesNotAnswerTheTlsHandshake() throws IOException {
+        try (ServerSocket paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ZaffreClient failoverClient = new ZaffreClient(
+                        List.of(URI.create("https://127.0.0.1:" + paused.getLocalPort()), coordinator.getUrl()))) {
+            assertThat(failoverClient.submit(QueryRequest.of("SELECT n")).getColumns())
+                    .isEqualTo(THREE_ROWS.columns());
+        }
+    }
 
     @Test
     void repeatsAFetchThatIsNotReadyOrIsCutOff() throws IOException {
