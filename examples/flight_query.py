@@ -7,6 +7,13 @@ import sys
 from pyarrow import flight
 
 COMMAND_TYPE_URL = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery"
+# With pings, a call fails instead of waiting forever if the coordinator's host stops responding.
+KEEPALIVE_OPTIONS = [
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 20_000),
+    ("grpc.http2.ping_timeout_ms", 20_000),
+    ("grpc.http2.max_pings_without_data", 0),
+]
 
 
 def encode_field(number, value):
@@ -29,7 +36,8 @@ def read_batches(client, sql, batch_row_count):
 
 
 if __name__ == "__main__":
-    with flight.connect(sys.argv[1] if len(sys.argv) > 1 else "grpc://127.0.0.1:8480") as connection:
+    url = sys.argv[1] if len(sys.argv) > 1 else "grpc://127.0.0.1:8480"
+    with flight.connect(url, generic_options=KEEPALIVE_OPTIONS) as connection:
         statement = "SELECT store_id, region FROM store WHERE store_id < 5 ORDER BY 1"
         print("store_id,region")
         for batch in read_batches(connection, statement, batch_row_count=2):

@@ -56,5 +56,4 @@ it is direct (zero-filled tables, in two runs; up to 233 ms while the machine wa
 - Parquet pages without a CRC can be damaged before the import without any sign. Block checksums protect them from then on.
 - A well-formed control message from an authenticated peer is trusted: its plan is decoded here, but not executed.
 - An offset within a section that passed its hash is an `IndexOutOfBoundsException`, and so an `INTERNAL_ERROR`.
-- Deflated metadata with a valid checksum has no limit on its inflated size.
 - There is no coverage guidance, and the allocation limit does not see other threads, such as the server's for tickets.

@@ -20,6 +20,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.storage.CoordinatorStorage;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.http.ConnectionLimiter;
 import dev.zaffre.transport.http.HttpServer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -78,14 +79,15 @@ public final class Coordinator implements Node {
                 warmUp.stopOnFirstQuery(peers.refuseWithoutWorkers(engine)), spool, configuration, metrics);
         api = new QueryApi(authenticator, registry, configuration);
         transport.start();
-        flightApi = new FlightApi(options, flightPort, authenticator, registry, engine);
+        ConnectionLimiter limiter = new ConnectionLimiter(configuration, metrics);
+        flightApi = new FlightApi(options, flightPort, limiter, authenticator, registry, engine);
         MonitorApi monitor = new MonitorApi(
                 authenticator,
                 registry,
                 user -> ClusterSummary.create(options.nodeId(), isReady(), user, spool, membership.listWorkers()),
                 api);
         postgresApi = new PostgresApi(authenticator, registry, engine, configuration);
-        httpServer = new HttpServer(options, metrics, this::isReady, threadCount, monitor, postgresApi);
+        httpServer = new HttpServer(options, metrics, this::isReady, threadCount, monitor, limiter, postgresApi);
     }
 
     @Override
@@ -104,7 +106,9 @@ public final class Coordinator implements Node {
 
     @Override
     public CompletableFuture<?> beginShutdown() {
-        return registry.beginShutdown();
+        return registry.beginShutdown()
+                .thenCompose(
+                        _ -> CompletableFuture.allOf(flightApi.drainConnections(), postgresApi.drainConnections()));
     }
 
     @Override

@@ -49,7 +49,7 @@ public final class Listener implements AutoCloseable {
                 threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 
-    static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    public static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {

@@ -1,29 +1,40 @@
 package dev.zaffre.bench.load;
 
 import dev.zaffre.client.ClientSecurity;
+import io.grpc.ManagedChannel;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.util.concurrent.TimeUnit;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.FlightCallHeaders;
-import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightGrpcUtils;
 import org.apache.arrow.flight.HeaderCallOption;
 import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.grpc.NettyClientBuilder;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.jspecify.annotations.Nullable;
 
 /** Configures Arrow's own Flight SQL client for a coordinator. */
 final class FlightConnections {
+    /** The silence before a ping, and the timeout of its response. Only a ping detects a coordinator that has lost power. */
+    private static final int KEEPALIVE_SECONDS = 10;
+
     private FlightConnections() {}
 
     static FlightSqlClient openClient(URI url, ClientSecurity security, BufferAllocator allocator) throws IOException {
-        FlightClient.Builder builder = FlightClient.builder(allocator, new Location(url));
+        NettyClientBuilder builder = new NettyClientBuilder(allocator, new Location(url));
         if (security.caFile() != null) {
             builder.trustedCertificates(new ByteArrayInputStream(Files.readAllBytes(security.caFile())));
         }
-        return new FlightSqlClient(builder.build());
+        ManagedChannel channel = builder.build()
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveWithoutCalls(true)
+                .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .build();
+        return new FlightSqlClient(FlightGrpcUtils.createFlightClient(allocator, channel));
     }
 
     /** A null {@code batchRowCount} leaves the size of the batches to the server. */

@@ -1,10 +1,14 @@
 package dev.zaffre.coordinator.access;
 
+import com.google.common.base.Ticker;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +19,7 @@ public final class Authenticator {
 
     private final @Nullable UsersFile users;
     private final BrowserGuard browserGuard;
+    private final FailureLimiter failureLimiter = new FailureLimiter(Ticker.systemTicker());
 
     public Authenticator(NodeOptions options) {
         users = options.configuration()
@@ -30,20 +35,20 @@ public final class Authenticator {
         browserGuard = new BrowserGuard(options.advertisedHost());
     }
 
-    /** Returns the sender of {@code request}, or throws UNAUTHENTICATED or FORBIDDEN. */
-    public User authenticateRequest(HttpRequest request) {
+    /** Returns the sender of {@code request}, or throws UNAUTHENTICATED, FORBIDDEN or BUSY. */
+    public User authenticateRequest(HttpRequest request, @Nullable SocketAddress remoteAddress) {
         if (users == null) {
             browserGuard.checkRequest(request.headers());
         }
-        return authenticateToken(parseBearerToken(request.headers().get(HttpHeaderNames.AUTHORIZATION)));
+        return authenticateToken(parseBearerToken(request.headers().get(HttpHeaderNames.AUTHORIZATION)), remoteAddress);
     }
 
     public boolean requiresToken() {
         return users != null;
     }
 
-    /** Returns the holder of {@code token}, or throws UNAUTHENTICATED. */
-    public User authenticateToken(@Nullable String token) {
+    /** Returns the holder of {@code token}, or throws UNAUTHENTICATED, or BUSY if {@code remoteAddress} has failed too often. */
+    public User authenticateToken(@Nullable String token, @Nullable SocketAddress remoteAddress) {
         if (users == null) {
             return User.ANONYMOUS;
         }
@@ -52,9 +57,12 @@ public final class Authenticator {
                     ErrorCode.UNAUTHENTICATED,
                     "This coordinator requires a token, in the header 'Authorization: Bearer TOKEN'");
         }
-        return users.findUser(token)
-                .orElseThrow(() -> new ZaffreException(
-                        ErrorCode.UNAUTHENTICATED, "The token is not in this coordinator's users file"));
+        Optional<User> user = users.findUser(token);
+        if (remoteAddress instanceof InetSocketAddress address) {
+            failureLimiter.recordAttempt(address.getAddress(), token, user.orElse(null));
+        }
+        return user.orElseThrow(() ->
+                new ZaffreException(ErrorCode.UNAUTHENTICATED, "The token is not in this coordinator's users file"));
     }
 
     /** Returns the token in the value of an Authorization header, if it has one. */

@@ -26,14 +26,15 @@ final class BatchReader implements AutoCloseable {
     /** A page's wait ends with its query, which has its own timeout. */
     private static final Duration UNLIMITED_WAIT = Duration.ofNanos(Long.MAX_VALUE);
 
+    private static final int SMALL_BATCH_BYTES = 32 << 10;
     private static final Batch NO_ROWS = new Batch(0, List.of());
 
     private final Query query;
     private final OptionalInt batchRowCount;
     private final long maxBatchBytes;
-    private final MemoryContext memory;
-    private final BatchBuilder combinedRows;
 
+    private MemoryContext memory;
+    private BatchBuilder combinedRows;
     private Page page = new Page(0, 0, false, true);
     private @Nullable PageCursor cursor;
     private int minPageRowCount = DEFAULT_MIN_PAGE_ROW_COUNT;
@@ -45,6 +46,10 @@ final class BatchReader implements AutoCloseable {
         this.query = query;
         this.batchRowCount = batchRowCount;
         this.maxBatchBytes = maxBatchBytes;
+        createBuilder();
+    }
+
+    private void createBuilder() {
         memory = query.createOutputMemory();
         combinedRows =
                 new BatchBuilder(query.getColumns().stream().map(Column::type).toList(), memory);
@@ -103,6 +108,33 @@ final class BatchReader implements AutoCloseable {
         return combinedRows.build(Batch.NO_SOURCE);
     }
 
+    /** Returns a small prefix of the latest {@code batch}, or all of it if the client has set the row count. */
+    Batch shrinkBatch(Batch batch) {
+        if (batchRowCount.isPresent()) {
+            return batch;
+        }
+        Batch prefix = batch.sliceWithin(0, batch.rowCount(), SMALL_BATCH_BYTES);
+        unreadRows = batch.slice(prefix.rowCount(), batch.rowCount() - prefix.rowCount());
+        nextRow -= unreadRows.rowCount();
+        return prefix;
+    }
+
+    /** Frees the latest {@code batch}, whose rows the next one has again. */
+    void unreadBatch(Batch batch) {
+        nextRow -= batch.rowCount();
+        releaseMemory();
+    }
+
+    boolean isAtFirstRow() {
+        return nextRow == 0;
+    }
+
+    /** Frees the decoded rows and the latest batch. */
+    void releaseMemory() {
+        close();
+        createBuilder();
+    }
+
     @Override
     public void close() {
         closeCursor();
@@ -121,7 +153,7 @@ final class BatchReader implements AutoCloseable {
     }
 
     /** Frees the decoded rows. A later batch reads them again. */
-    void closeCursor() {
+    private void closeCursor() {
         if (cursor != null) {
             cursor.close();
             cursor = null;

@@ -42,6 +42,14 @@ final class BatchWriter {
         return window.isOpen();
     }
 
+    boolean tryReserve(long encodedSize) {
+        return window.tryReserve(encodedSize + BATCH_OVERHEAD_BYTES);
+    }
+
+    boolean isWindowEmpty() {
+        return window.isEmpty();
+    }
+
     boolean isWithinBudget() {
         return window.isWithinBudget();
     }
@@ -51,8 +59,8 @@ final class BatchWriter {
     }
 
     /** When the socket has sent or dropped the batch, {@code memory} is closed and {@code releaseAction} runs. */
-    void writeBatch(Batch batch, MemoryContext memory, Runnable releaseAction) {
-        try (ArrowBuf body = allocateBody(ArrowBodyEncoder.getMaxEncodedSize(batch), memory, releaseAction)) {
+    void writeBatch(Batch batch, long encodedSize, MemoryContext memory, Runnable releaseAction) {
+        try (ArrowBuf body = allocateBody(encodedSize, memory, releaseAction)) {
             encoder.encodeBatch(batch, body.memoryAddress());
             List<ArrowBuf> buffers = encoder.getBuffers().stream()
                     .map(range -> body.slice(range.getOffset(), range.getSize()))

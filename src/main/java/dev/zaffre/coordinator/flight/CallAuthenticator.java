@@ -59,7 +59,10 @@ record CallAuthenticator(Authenticator authenticator)
             String token = password != null
                     ? password
                     : Authenticator.parseBearerToken(headers.get(Auth2Constants.AUTHORIZATION_HEADER));
-            return new Caller(authenticator.authenticateToken(token), password);
+            CallLimiter.Call call = CallLimiter.getCurrentCall();
+            User user = authenticator.authenticateToken(token, call.getRemoteAddress());
+            call.admitCall(user);
+            return new Caller(user, password);
         });
     }
 

@@ -6,9 +6,12 @@ import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.FairExecutor;
+import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.coordinator.query.QuerySettings;
 import dev.zaffre.transport.TransportSettings;
+import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +31,8 @@ final class ResultSender implements AutoCloseable {
     private static final int WINDOW_MEMORY_DIVISOR = 16;
     /** The further fraction within which they have reduced windows. */
     private static final int DEFICIT_MEMORY_DIVISOR = 4;
+    /** The fraction of the node's memory for the unsent batches of all streams. */
+    private static final int QUOTA_MEMORY_DIVISOR = 4;
     /** Encoding at most doubles the size, and a gRPC message has a 32-bit length. */
     private static final long MAX_BATCH_BYTES = 512 << 20;
     /** Threads also wait for the disk, so even one core has several. */
@@ -38,6 +43,8 @@ final class ResultSender implements AutoCloseable {
     private final long maxBatchBytes;
     private final AtomicLong freeWindowBytes;
     private final long maxWindowDeficit;
+    private final FairQuota unsentBytes;
+    private final Duration idleTimeout;
     private final FairExecutor executor;
     private final Set<String> streamedQueryIds = ConcurrentHashMap.newKeySet();
 
@@ -48,6 +55,8 @@ final class ResultSender implements AutoCloseable {
         freeWindowBytes =
                 new AtomicLong(configuration.get(TransportSettings.HTTP_BUFFER_LIMIT) / WINDOW_MEMORY_DIVISOR);
         maxWindowDeficit = configuration.get(TransportSettings.HTTP_BUFFER_LIMIT) / DEFICIT_MEMORY_DIVISOR;
+        unsentBytes = new FairQuota(configuration.get(NodeSettings.MEMORY) / QUOTA_MEMORY_DIVISOR);
+        idleTimeout = configuration.get(QuerySettings.IDLE_TIMEOUT);
         executor = new FairExecutor(
                 Math.max(MIN_THREAD_COUNT, configuration.get(NodeSettings.CPU_COUNT)),
                 Thread.ofPlatform().name("flight-stream-", 0).daemon().factory());
@@ -68,7 +77,7 @@ final class ResultSender implements AutoCloseable {
         return OptionalInt.of(Integer.parseInt(text));
     }
 
-    /** Streams a query's result. The query is deleted when the stream ends, for whatever reason. */
+    /** Streams a query's result. The query is deleted when the stream ends, unless it is refused as BUSY. */
     void sendResult(String queryId, CallContext context, ServerStreamListener listener) {
         User user = CallAuthenticator.getUser(context);
         Query query = registry.getQuery(user, queryId);
@@ -77,10 +86,18 @@ final class ResultSender implements AutoCloseable {
             throw new ZaffreException(ErrorCode.INVALID_REQUEST, "Another DoGet call is reading this ticket");
         }
         BatchReader reader = new BatchReader(query, batchRowCount, maxBatchBytes);
-        BatchWriter writer = new BatchWriter(
-                query.getColumns(), listener, allocator, new SendWindow(freeWindowBytes, maxWindowDeficit));
-        new ResultStream(query, reader, writer, listener, executor.bindOwner(query.getResourceOwner(), 1), () -> {
-                    registry.deleteQuery(query);
+        CallLimiter.Call call = CallLimiter.getCurrentCall();
+        SendWindow window = new SendWindow(freeWindowBytes, maxWindowDeficit, unsentBytes, query.getResourceOwner());
+        BatchWriter writer = new BatchWriter(query.getColumns(), listener, allocator, window);
+        new ResultStream(query, reader, writer, listener, executor.bindOwner(query.getResourceOwner(), 1), outcome -> {
+                    if (outcome != ResultStream.Outcome.REFUSED) {
+                        registry.deleteQuery(query);
+                    }
+                    if (!window.isEmpty()) {
+                        // The error status waits behind the unsent batches.
+                        call.scheduleReset(outcome == ResultStream.Outcome.EXPIRED ? Duration.ZERO : idleTimeout);
+                    }
+                    window.endStream();
                     streamedQueryIds.remove(queryId);
                 })
                 .start();

@@ -1,11 +1,18 @@
 package dev.zaffre.coordinator.flight;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.arrow.ArrowBodyEncoder;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.spool.Page;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
 import org.jspecify.annotations.Nullable;
 
@@ -15,17 +22,33 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResultStream {
     private static final long STEP_NANOS = 2_000_000;
+    private static final long MEMORY_POLL_MILLIS = 50;
+    private static final Duration FIRST_BATCH_TIMEOUT = Duration.ofSeconds(20);
+
+    /** Why a stream has ended. */
+    enum Outcome {
+        /** It is complete, has failed or was cancelled. */
+        CLOSED,
+        /** Its client has read nothing for {@code query.idle_timeout}. */
+        EXPIRED,
+        /** It has sent no row, for lack of memory, and another stream may read the result. */
+        REFUSED
+    }
 
     private final Query query;
     private final BatchReader reader;
     private final BatchWriter writer;
     private final ServerStreamListener listener;
     private final Executor executor;
-    private final Runnable endAction;
+    private final Consumer<Outcome> endAction;
     /** The events that no step has handled yet. It is positive while a step is queued or running. */
     private final AtomicInteger eventCount = new AtomicInteger();
 
     private @Nullable CompletableFuture<Page> requestedPage;
+    /** The size of the batch that waits for memory, or 0. */
+    private long blockedBatchBytes;
+
+    private long blockedSinceNanos;
     private boolean isStarted;
     private volatile boolean isEnded;
     private volatile boolean isCancelled;
@@ -37,7 +60,7 @@ final class ResultStream {
             BatchWriter writer,
             ServerStreamListener listener,
             Executor executor,
-            Runnable endAction) {
+            Consumer<Outcome> endAction) {
         this.query = query;
         this.reader = reader;
         this.writer = writer;
@@ -72,7 +95,8 @@ final class ResultStream {
                 }
             }
         } catch (RuntimeException | Error e) {
-            releaseResources();
+            releaseResources(
+                    ZaffreException.from(e).getCode() == ErrorCode.QUERY_EXPIRED ? Outcome.EXPIRED : Outcome.CLOSED);
             listener.error(FlightErrors.convertFailure(e));
         }
         if (!isEnded && eventCount.addAndGet(-handledEventCount) > 0) {
@@ -83,7 +107,7 @@ final class ResultStream {
     /** Does the next piece of work, and returns whether more can follow at once. */
     private boolean advanceStream() {
         if (isCancelled) {
-            releaseResources();
+            releaseResources(Outcome.CLOSED);
             return false;
         }
         query.checkNotFailed();
@@ -92,8 +116,11 @@ final class ResultStream {
             writer.writeSchema();
         }
         if (reader.isFinished()) {
-            releaseResources();
-            listener.completed();
+            reader.close();
+            if (writer.isWindowEmpty()) {
+                releaseResources(Outcome.CLOSED);
+                listener.completed();
+            }
             return false;
         }
         return reader.hasNextBatch() ? sendBatch() : openNextPage();
@@ -102,14 +129,49 @@ final class ResultStream {
     private boolean sendBatch() {
         if (!writer.canWriteBatch()) {
             if (!writer.isWithinBudget()) {
-                reader.closeCursor();
+                reader.releaseMemory();
             }
             return false;
         }
+        if (blockedBatchBytes > 0 && !writer.tryReserve(blockedBatchBytes)) {
+            scheduleRetry();
+            return false;
+        }
         Batch batch = reader.readBatch();
-        writer.writeBatch(batch, query.createOutputMemory(), this::handleSentBatch);
+        long size = ArrowBodyEncoder.getMaxEncodedSize(batch);
+        if (!writer.tryReserve(size)) {
+            batch = reader.shrinkBatch(batch);
+            size = ArrowBodyEncoder.getMaxEncodedSize(batch);
+            if (!writer.tryReserve(size)) {
+                reader.unreadBatch(batch);
+                blockedBatchBytes = size;
+                blockedSinceNanos = System.nanoTime();
+                scheduleRetry();
+                return false;
+            }
+        }
+        blockedBatchBytes = 0;
+        writer.writeBatch(batch, size, query.createOutputMemory(), this::handleSentBatch);
         query.recordActivity();
         return true;
+    }
+
+    /** Polls for memory that other streams hold. A stream with unsent batches continues when those are sent. */
+    private void scheduleRetry() {
+        if (!writer.isWindowEmpty()) {
+            return;
+        }
+        if (reader.isAtFirstRow() && System.nanoTime() - blockedSinceNanos > FIRST_BATCH_TIMEOUT.toNanos()) {
+            releaseResources(Outcome.REFUSED);
+            listener.error(FlightErrors.convertFailure(new ZaffreException(
+                    ErrorCode.BUSY,
+                    "Other Flight streams hold the memory for a batch of %s; repeat DoGet later, or without %s"
+                            .formatted(Units.formatSize(blockedBatchBytes), ResultSender.BATCH_ROWS_HEADER))));
+        } else {
+            query.recordActivity();
+            CompletableFuture.delayedExecutor(MEMORY_POLL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(this::scheduleStep);
+        }
     }
 
     /** Waking a thread for each batch would cost about as much as encoding it. */
@@ -135,11 +197,11 @@ final class ResultStream {
         return true;
     }
 
-    private void releaseResources() {
+    private void releaseResources(Outcome outcome) {
         if (!isEnded) {
             isEnded = true;
             reader.close();
-            endAction.run();
+            endAction.accept(outcome);
         }
     }
 }

@@ -89,7 +89,7 @@ public final class QueryApi implements HttpHandler, AutoCloseable {
             channel.writeAndFlush(HttpResponses.createNotFound(uri.rawPath()));
             return;
         }
-        User user = authenticator.authenticateRequest(request);
+        User user = authenticator.authenticateRequest(request, channel.remoteAddress());
         String queryId = path.group("id");
         HttpMethod method = request.method();
         if (queryId == null && method.equals(HttpMethod.POST)) {

@@ -70,7 +70,7 @@ public final class MonitorApi implements HttpHandler {
         if (file != null) {
             channel.writeAndFlush(file);
         } else if (endpoint != null) {
-            User user = authenticator.authenticateRequest(request);
+            User user = authenticator.authenticateRequest(request, channel.remoteAddress());
             // An endpoint waits for workers and may sort many queries, so it stays off the event loop.
             CompletableFuture.supplyAsync(
                             () -> HttpResponses.createJson(HttpResponseStatus.OK, endpoint.apply(user)),

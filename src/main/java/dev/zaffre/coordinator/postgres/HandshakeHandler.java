@@ -126,7 +126,8 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
     }
 
     private void startSession(ChannelHandlerContext context, @Nullable String token) {
-        sessionStarter.accept(authenticator.authenticateToken(token), requireNonNull(startup));
+        sessionStarter.accept(
+                authenticator.authenticateToken(token, context.channel().remoteAddress()), requireNonNull(startup));
         context.pipeline().remove(this);
     }
 }

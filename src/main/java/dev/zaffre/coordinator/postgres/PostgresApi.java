@@ -8,9 +8,13 @@ import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.http.SecondaryProtocol;
 import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -24,6 +28,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
     /** A session has a thread only while it has messages to process. */
     private final ExecutorService executor = BlockingTasks.createExecutor("postgres-session");
 
+    private final ChannelGroup sessionChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final CancelKeys cancelKeys = new CancelKeys();
     private final Authenticator authenticator;
     private final QueryRegistry registry;
@@ -55,6 +60,8 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                     SessionParameters parameters = new SessionParameters(user, startup.parameters());
                     Cancellation cancellation = new Cancellation();
                     Session session = new Session(
+                            new SessionObjects(registry.openClientHeap(
+                                    user, "prepared statements and cursors", /* isInteractive= */ false)),
                             new QueryRunner(registry, catalog, user, parameters, cancellation),
                             parameters,
                             cancellation,
@@ -63,11 +70,26 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                     channel.pipeline()
                             .addLast(
                                     new IdleStateHandler(0, 0, idleTimeout.toNanos(), TimeUnit.NANOSECONDS),
-                                    new SessionHandler(session, executor, bufferListener));
+                                    new SessionHandler(
+                                            session,
+                                            registry.openClientHeap(
+                                                    user, "PostgreSQL messages", /* isInteractive= */ true),
+                                            executor,
+                                            bufferListener));
+                    sessionChannels.add(channel);
                     writer.writeAuthenticationSuccess(cancelKeys.registerSession(channel, cancellation));
                     session.reportReady();
                 });
         channel.pipeline().addLast(decoder, handshake);
+    }
+
+    /** Closes each session when its responses are sent, and returns a future that completes when all are closed. */
+    public CompletableFuture<?> drainConnections() {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        var _ = sessionChannels.newCloseFuture().addListener(_ -> completion.complete(null));
+        sessionChannels.forEach(
+                channel -> channel.pipeline().fireUserEventTriggered(new SessionHandler.ShutdownEvent()));
+        return completion;
     }
 
     @Override

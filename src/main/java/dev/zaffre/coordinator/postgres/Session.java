@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Session implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
 
-    private final SessionObjects objects = new SessionObjects();
+    private final SessionObjects objects;
     private final QueryRunner runner;
     private final SessionParameters parameters;
     private final Cancellation cancellation;
@@ -33,7 +33,13 @@ final class Session implements AutoCloseable {
     private boolean isIdle;
     private boolean isSkippingUntilSync;
 
-    Session(QueryRunner runner, SessionParameters parameters, Cancellation cancellation, MessageWriter writer) {
+    Session(
+            SessionObjects objects,
+            QueryRunner runner,
+            SessionParameters parameters,
+            Cancellation cancellation,
+            MessageWriter writer) {
+        this.objects = objects;
         this.runner = runner;
         this.parameters = parameters;
         this.cancellation = cancellation;
@@ -88,7 +94,7 @@ final class Session implements AutoCloseable {
 
     @Override
     public void close() {
-        objects.closePortals(_ -> true);
+        objects.close();
     }
 
     private void beginStatement() {

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.postgres;
 
 import dev.zaffre.coordinator.postgres.FrontendMessage.Terminate;
 import dev.zaffre.coordinator.postgres.MessageDecoder.Frame;
+import dev.zaffre.coordinator.query.ClientHeap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +21,9 @@ import java.util.function.LongConsumer;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class SessionHandler extends ChannelDuplexHandler {
+    /** A user event that closes the connection as soon as every received message has been answered. */
+    record ShutdownEvent() {}
+
     /** Reading pauses while the queued messages take more. */
     private static final int MAX_QUEUED_BYTE_COUNT = 256 << 10;
 
@@ -27,6 +31,7 @@ final class SessionHandler extends ChannelDuplexHandler {
     private static final long PROBE_INTERVAL_MILLIS = 1000;
 
     private final Session session;
+    private final ClientHeap messageHeap;
     private final Executor executor;
     private final LongConsumer bufferListener;
     private final List<Runnable> queuedTasks = new ArrayList<>();
@@ -35,8 +40,12 @@ final class SessionHandler extends ChannelDuplexHandler {
     private long retainedByteCount;
     private boolean isRunning;
     private boolean isProbeScheduled;
+    private boolean isShuttingDown;
+    private boolean hasFailed;
 
-    SessionHandler(Session session, Executor executor, LongConsumer bufferListener) {
+    /** Takes ownership of {@code messageHeap}. */
+    SessionHandler(Session session, ClientHeap messageHeap, Executor executor, LongConsumer bufferListener) {
+        this.messageHeap = messageHeap;
         this.session = session;
         this.executor = executor;
         this.bufferListener = bufferListener;
@@ -44,8 +53,12 @@ final class SessionHandler extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) {
+        if (hasFailed) {
+            return;
+        }
         Frame frame = (Frame) input;
         int byteCount = frame.byteCount() + MESSAGE_OBJECT_BYTES;
+        messageHeap.addBytes(byteCount);
         queuedTasks.add(
                 frame.message() instanceof Terminate ? context::close : () -> session.handleMessage(frame.message()));
         queuedByteCount += byteCount;
@@ -62,11 +75,13 @@ final class SessionHandler extends ChannelDuplexHandler {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         queuedTasks.add(session::close);
+        queuedTasks.add(messageHeap::close);
         dispatchTasks(context);
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        hasFailed = true;
         queuedTasks.add(() -> session.reportFatalError(cause));
         queuedTasks.add(context::close);
         dispatchTasks(context);
@@ -76,6 +91,9 @@ final class SessionHandler extends ChannelDuplexHandler {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && (!isRunning || unsentByteCount > 0)) {
             context.close();
+        } else if (event instanceof ShutdownEvent) {
+            isShuttingDown = true;
+            closeIfDrained(context);
         }
     }
 
@@ -83,7 +101,16 @@ final class SessionHandler extends ChannelDuplexHandler {
     public void write(ChannelHandlerContext context, Object output, ChannelPromise promise) {
         long byteCount = ((ByteBuf) output).readableBytes();
         addUnsentBytes(byteCount);
-        context.write(output, promise).addListener(_ -> addUnsentBytes(-byteCount));
+        context.write(output, promise).addListener(_ -> {
+            addUnsentBytes(-byteCount);
+            closeIfDrained(context);
+        });
+    }
+
+    private void closeIfDrained(ChannelHandlerContext context) {
+        if (isShuttingDown && !isRunning && queuedTasks.isEmpty() && unsentByteCount == 0) {
+            context.close();
+        }
     }
 
     /** While reading is paused, only a write detects a closed connection. ParameterStatus is valid at any time. */
@@ -126,12 +153,14 @@ final class SessionHandler extends ChannelDuplexHandler {
                 .whenCompleteAsync(
                         (_, failure) -> {
                             isRunning = false;
+                            messageHeap.addBytes(-byteCount);
                             bufferListener.accept(session.getRetainedByteCount() - retainedByteCount - byteCount);
                             retainedByteCount = session.getRetainedByteCount();
                             if (failure != null) {
                                 context.close();
                             }
                             dispatchTasks(context);
+                            closeIfDrained(context);
                         },
                         context.executor());
     }

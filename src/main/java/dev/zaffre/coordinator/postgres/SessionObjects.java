@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.postgres;
 
 import dev.zaffre.common.Units;
+import dev.zaffre.coordinator.query.ClientHeap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,13 +9,21 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The prepared statements and the portals of one session, within a limit on their size. The empty name is reusable. */
-final class SessionObjects {
+final class SessionObjects implements AutoCloseable {
     private static final long MAX_BYTE_COUNT = 16 << 20;
     private static final long OBJECT_BYTES = 512;
+    /** A string with any character beyond Latin-1 takes two bytes for each of its characters. */
+    private static final int HEAP_BYTES_PER_BYTE = 2;
 
     private final Map<String, PreparedStatement> statementsByName = new HashMap<>();
     private final Map<String, Portal> portalsByName = new HashMap<>();
+    private final ClientHeap heap;
     private long byteCount;
+
+    /** Takes ownership of {@code heap}. */
+    SessionObjects(ClientHeap heap) {
+        this.heap = heap;
+    }
 
     long getByteCount() {
         return byteCount;
@@ -39,7 +48,7 @@ final class SessionObjects {
     void removeStatement(String name) {
         PreparedStatement statement = statementsByName.remove(name);
         if (statement != null) {
-            byteCount -= computeSize(name, statement.getByteCount());
+            addBytes(-computeSize(name, statement.getByteCount()));
         }
     }
 
@@ -66,7 +75,7 @@ final class SessionObjects {
     void closePortal(String name) {
         Portal portal = portalsByName.remove(name);
         if (portal != null) {
-            byteCount -= computeSize(name, portal.getByteCount());
+            addBytes(-computeSize(name, portal.getByteCount()));
             portal.close();
         }
     }
@@ -77,6 +86,12 @@ final class SessionObjects {
                 closePortal(name);
             }
         });
+    }
+
+    @Override
+    public void close() {
+        closePortals(_ -> true);
+        heap.close();
     }
 
     private static long computeSize(String name, long contentByteCount) {
@@ -90,6 +105,11 @@ final class SessionObjects {
                             .formatted(
                                     statementsByName.size(), portalsByName.size(), Units.formatSize(MAX_BYTE_COUNT)));
         }
-        byteCount += size;
+        addBytes(size);
+    }
+
+    private void addBytes(long change) {
+        heap.addBytes(HEAP_BYTES_PER_BYTE * change);
+        byteCount += change;
     }
 }

@@ -116,6 +116,13 @@ public final class QueryRegistry implements AutoCloseable {
                 planning, task -> schedulePlanning(createOwner(user, 0, sql), new SqlStatement(sql), task, future));
     }
 
+    /** Returns an empty account for the objects that {@code category} names. Each category is one application of {@code user}. */
+    public ClientHeap openClientHeap(User user, String category, boolean isInteractive) {
+        return new ClientHeap(
+                quotas.reserveHeap(createOwner(user, 0, category), isInteractive, 0),
+                category + " of user " + user.name());
+    }
+
     public QueryOwner createOwner(User user, int connection, String sql) {
         return owners.createOwner(user.name(), connection, sql);
     }

@@ -1,20 +1,27 @@
 package dev.zaffre.transport.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.transport.TransportSettings;
 import io.netty.channel.Channel;
+import java.lang.management.ManagementFactory;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Bounds a server's connections and their buffered bytes. At a limit it closes an inactive connection instead of refusing
  * a new one, so that stalled clients cannot lock others out. Thread-safe.
  */
-final class ConnectionLimiter {
+public final class ConnectionLimiter {
     /** A connection that has sent no request is closed before a pooled one that has been idle this many times as long. */
     private static final int UNUSED_CONNECTION_WEIGHT = 64;
+    /** A call cannot be resumed on another connection, so its connection is closed last. */
+    private static final double OPEN_CALL_WEIGHT = 1e-9;
 
     private final int maxConnectionCount;
     private final long bufferLimit;
@@ -22,9 +29,12 @@ final class ConnectionLimiter {
     private final AtomicLong bufferedBytes = new AtomicLong();
     private final LongAdder evictionCount;
 
-    ConnectionLimiter(int maxConnectionCount, long bufferLimit, Metrics metrics) {
-        this.maxConnectionCount = maxConnectionCount;
-        this.bufferLimit = bufferLimit;
+    public ConnectionLimiter(Configuration configuration, Metrics metrics) {
+        long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        maxConnectionCount =
+                Math.clamp(descriptorLimit / 2, 1, configuration.get(TransportSettings.HTTP_MAX_CONNECTIONS));
+        bufferLimit = configuration.get(TransportSettings.HTTP_BUFFER_LIMIT);
         metrics.registerGauge("zaffre_http_connections", "Open HTTP connections.", connections::size);
         metrics.registerGauge(
                 "zaffre_http_buffered_bytes", "Bytes of unanswered requests and unsent responses.", bufferedBytes::get);
@@ -32,9 +42,9 @@ final class ConnectionLimiter {
                 "zaffre_http_evictions_total", "Connections closed at http.max_connections or http.buffer_limit.");
     }
 
-    Usage addConnection(Channel channel) {
+    public synchronized Usage addConnection(Channel channel) {
         if (connections.size() >= maxConnectionCount) {
-            evictConnection(usage -> usage.isUsed ? 1 : UNUSED_CONNECTION_WEIGHT);
+            evictConnection(Usage::getEvictionWeight);
         }
         Usage usage = new Usage(channel);
         connections.add(usage);
@@ -48,12 +58,12 @@ final class ConnectionLimiter {
     }
 
     /** Resets the connection with the largest product of its weight and its time without progress. */
-    private void evictConnection(ToLongFunction<Usage> weigher) {
+    private void evictConnection(ToDoubleFunction<Usage> weigher) {
         long nowNanos = System.nanoTime();
         Usage victim = null;
         double maxScore = 0;
         for (Usage usage : connections) {
-            double score = (double) weigher.applyAsLong(usage) * (nowNanos - usage.progressNanos);
+            double score = weigher.applyAsDouble(usage) * (nowNanos - usage.progressNanos);
             if (score > maxScore) {
                 victim = usage;
                 maxScore = score;
@@ -68,7 +78,8 @@ final class ConnectionLimiter {
     }
 
     /** The buffered bytes of one connection. */
-    final class Usage {
+    public final class Usage {
+        private final AtomicInteger openCallCount = new AtomicInteger();
         private final Channel channel;
         private volatile long progressNanos = System.nanoTime();
         private volatile boolean isUsed;
@@ -87,8 +98,22 @@ final class ConnectionLimiter {
             isUsed = true;
             byteCount += change;
             if (updateCharge(Math.min(byteCount, bufferLimit / 2)) > bufferLimit && change > 0) {
-                evictConnection(usage -> usage.chargedBytes);
+                evictConnection(usage -> (double) usage.chargedBytes);
             }
+        }
+
+        /** Records progress, and a change of the number of authenticated streaming calls. */
+        public void addCalls(int change) {
+            progressNanos = System.nanoTime();
+            isUsed = true;
+            openCallCount.addAndGet(change);
+        }
+
+        private double getEvictionWeight() {
+            if (openCallCount.get() > 0) {
+                return OPEN_CALL_WEIGHT;
+            }
+            return isUsed ? 1 : UNUSED_CONNECTION_WEIGHT;
         }
 
         private void releaseAll() {

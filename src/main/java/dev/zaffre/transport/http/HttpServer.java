@@ -1,6 +1,5 @@
 package dev.zaffre.transport.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
@@ -23,7 +22,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -67,7 +65,14 @@ public final class HttpServer implements AutoCloseable {
     /** Starts a server that passes all other requests to {@code handler}. */
     public HttpServer(
             NodeOptions options, Metrics metrics, BooleanSupplier isReady, int threadCount, HttpHandler handler) {
-        this(options, metrics, isReady, threadCount, handler, null);
+        this(
+                options,
+                metrics,
+                isReady,
+                threadCount,
+                handler,
+                new ConnectionLimiter(options.configuration(), metrics),
+                null);
     }
 
     /** Starts a server that also accepts the connections of {@code secondaryProtocol}. */
@@ -77,6 +82,7 @@ public final class HttpServer implements AutoCloseable {
             BooleanSupplier isReady,
             int threadCount,
             HttpHandler handler,
+            ConnectionLimiter limiter,
             @Nullable SecondaryProtocol secondaryProtocol) {
         this.secondaryProtocol = secondaryProtocol;
         this.metrics = metrics;
@@ -86,12 +92,7 @@ public final class HttpServer implements AutoCloseable {
                 TlsIdentity.load(options).map(TlsIdentity::createServerContext).orElse(null);
         requestTimeout = options.configuration().get(TransportSettings.HTTP_REQUEST_TIMEOUT);
         idleTimeout = options.configuration().get(TransportSettings.HTTP_IDLE_TIMEOUT);
-        long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                .getMaxFileDescriptorCount();
-        limiter = new ConnectionLimiter(
-                Math.clamp(descriptorLimit / 2, 1, options.configuration().get(TransportSettings.HTTP_MAX_CONNECTIONS)),
-                options.configuration().get(TransportSettings.HTTP_BUFFER_LIMIT),
-                metrics);
+        this.limiter = limiter;
         InetSocketAddress bindAddress = new InetSocketAddress(options.bindHost(), options.httpPort());
         listener = new Listener("http", bindAddress, threadCount, this::initializeChannel);
         url = (sslContext == null ? "http://" : "https://") + options.advertisedHost() + ":" + listener.getPort();

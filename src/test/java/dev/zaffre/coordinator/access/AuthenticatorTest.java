@@ -37,9 +37,9 @@ class AuthenticatorTest {
         Authenticator authenticator =
                 createAuthenticator("0.0.0.0", writeUsers("\uFEFF# ops\n\n ann admin secret-0123456789"));
         HttpRequest request = createRequest("sql.example:8470", null);
-        assertFailure(ErrorCode.UNAUTHENTICATED, () -> authenticator.authenticateRequest(request));
+        assertFailure(ErrorCode.UNAUTHENTICATED, () -> authenticator.authenticateRequest(request, null));
         request.headers().set("Authorization", "bearer secret-0123456789");
-        assertThat(authenticator.authenticateRequest(request)).isEqualTo(new User("ann", true));
+        assertThat(authenticator.authenticateRequest(request, null)).isEqualTo(new User("ann", true));
     }
 
     @ParameterizedTest
@@ -58,7 +58,7 @@ class AuthenticatorTest {
     @ParameterizedTest
     @CsvSource({"127.0.0.1:8470,", "LOCALHOST,", "[::1]:8470,", ",", "localhost:8470, http://localhost:8470"})
     void localProgramsAndOwnPagesNeedNoToken(String host, String origin) {
-        assertThat(createAuthenticator("127.0.0.1", Map.of()).authenticateRequest(createRequest(host, origin)))
+        assertThat(createAuthenticator("127.0.0.1", Map.of()).authenticateRequest(createRequest(host, origin), null))
                 .isEqualTo(User.ANONYMOUS);
     }
 
@@ -73,7 +73,7 @@ class AuthenticatorTest {
     void pagesOfOtherSitesAreForbidden(String host, String origin) {
         Authenticator authenticator = createAuthenticator("127.0.0.1", Map.of());
 
-        assertFailure(ErrorCode.FORBIDDEN, () -> authenticator.authenticateRequest(createRequest(host, origin)));
+        assertFailure(ErrorCode.FORBIDDEN, () -> authenticator.authenticateRequest(createRequest(host, origin), null));
     }
 
     @Test

@@ -1,0 +1,121 @@
+package dev.zaffre.coordinator.postgres;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.TestCluster;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Speaks the protocol directly, because drivers read whole results and cache few statements. */
+@Timeout(120)
+class SessionLimitsTest {
+    private TestCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path dataDirectory, @TempDir Path stateDirectory) {
+        DuckDb.writeParquet(dataDirectory.resolve("items/0.parquet"), "SELECT 20000000 AS size");
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of("query.heap_limit", "3500KB"));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void shutdownWaitsUntilTheLastRowIsSent() throws IOException {
+        try (Socket socket = openSession();
+                Socket idleSocket = openSession()) {
+            sendMessage(socket, "Q", "SELECT repeat('x', size) FROM items\0");
+            waitUntil("the row is queued", () -> cluster.sumMetric("zaffre_http_buffered_bytes") >= 20_000_000);
+
+            CompletableFuture<?> shutdown =
+                    cluster.getNode(TestCluster.COORDINATOR).beginShutdown();
+
+            assertThat(shutdown).failsWithin(Duration.ofSeconds(1));
+            assertThat(readResponseTypes(socket)).isEqualTo("TDCZ");
+            assertThat(shutdown).succeedsWithin(Duration.ofSeconds(60));
+            assertThat(idleSocket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void theStatementsOfAllSessionsShareTheHeapLimit() throws IOException {
+        try (Socket first = openSession();
+                Socket second = openSession();
+                Socket third = openSession()) {
+            assertThat(prepareStatements(first)).doesNotContain("E");
+            assertThat(prepareStatements(second)).startsWith("1Z").endsWith("EZ");
+
+            sendMessage(third, "Q", "SELECT 1\0");
+            assertThat(readResponseTypes(third)).isEqualTo("TDCZ");
+        }
+        waitUntil("the heap is released", () -> cluster.sumMetric("zaffre_query_heap_bytes") == 0);
+    }
+
+    @Test
+    void aMessageBeyondTheHeapLimitEndsOnlyItsSession() throws IOException {
+        try (Socket socket = openSession()) {
+            sendMessage(socket, "Q", " ".repeat(4_000_000) + "\0");
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("53000", "query.heap_limit");
+        }
+        openSession().close();
+    }
+
+    private static String prepareStatements(Socket socket) throws IOException {
+        StringBuilder types = new StringBuilder();
+        for (int index = 0; index < 150; index++) {
+            sendMessage(socket, "P", "s" + index + "\0SELECT '" + "x".repeat(7000) + "'\0\0\0");
+            sendMessage(socket, "S", "");
+            types.append(readResponseTypes(socket));
+        }
+        return types.toString();
+    }
+
+    private Socket openSession() throws IOException {
+        URI url = URI.create(cluster.getUrl());
+        Socket socket = new Socket(url.getHost(), url.getPort());
+        socket.setReceiveBufferSize(256 << 10);
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout(60_000);
+        sendMessage(socket, "", "\0\3\0\0user\0ann\0\0");
+        assertThat(readResponseTypes(socket)).startsWith("R");
+        return socket;
+    }
+
+    private static void sendMessage(Socket socket, String type, String body) throws IOException {
+        DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+        output.writeBytes(type);
+        output.writeInt(Integer.BYTES + body.length());
+        output.write(body.getBytes(UTF_8));
+    }
+
+    /** Returns the type of each message up to ReadyForQuery. */
+    private static String readResponseTypes(Socket socket) throws IOException {
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        StringBuilder types = new StringBuilder();
+        while (types.indexOf("Z") < 0) {
+            types.append((char) input.readByte());
+            input.skipNBytes((long) input.readInt() - Integer.BYTES);
+        }
+        return types.toString();
+    }
+}
