@@ -13,6 +13,9 @@
 | A partition column of DECIMAL(38,18) was `INTERNAL_ERROR` | Constant chunks had no 128-bit form | The value is repeated for each row |
 | fastparquet's dictionary pages were refused | Their last group has no padding | The reader pads it |
 | An empty column name broke `SELECT *` | The planner reads it as a star | The import names it by its index |
+| Plain bytes turned a UUID column into VARBINARY | Any two binary types merged | They conflict |
+| `_tmp_day=2.parquet` was imported | The exception for partition directories also covered files | It covers only directories |
+| The NaT of pandas was a time in 1677 | fastparquet writes it as the smallest value | That value is NULL |
 | Durations in different units merged | The unit is only in the Arrow schema | The manifest records it, and another is a conflict |
 
 Converting durations to one unit was rejected, because stored tables and their queries have the writer's unit.

@@ -58,7 +58,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         new WorkerReports(catalog, pins, holdings, options.configuration().get(StorageSettings.RESTORE_DELAY))
                 .registerHandler(transport, executor);
         tableChanges = new TableChanges(transport.getAddress(), directory, pins, holdings, catalog::beginChange);
-        placement = new PlacementWriter(pins, holdings, new WorkerCalls(holdings));
+        placement = tableChanges.getPlacement();
         registerHandlers(transport, directory);
         executor.execute(() -> runRackRepairs(options.configuration().get(StorageSettings.REPORT_INTERVAL)));
         executor.execute(() -> tableChanges
@@ -139,9 +139,13 @@ public final class CoordinatorStorage implements AutoCloseable {
         tableChanges.registerHandlers(handlers, this::listTables);
         handlers.register(
                 WorkerAdministration.ADD_WORKER,
-                (_, request) -> changeCatalog(change -> placement.addWorker(request.workerId(), change)));
-        handlers.register(WorkerAdministration.DRAIN_WORKER, (_, request) -> {
+                (client, request) -> changeCatalog(change -> {
+                    change.setClient(client);
+                    return placement.addWorker(request.workerId(), change);
+                }));
+        handlers.register(WorkerAdministration.DRAIN_WORKER, (client, request) -> {
             try (CatalogChange change = catalog.beginChange()) {
+                change.setClient(client);
                 placement.drainWorker(request.workerId(), change);
             }
             catalog.awaitVoterRemoval(request.workerId());

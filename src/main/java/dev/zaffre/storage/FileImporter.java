@@ -92,13 +92,12 @@ final class FileImporter {
         return new ShardImport(holdings, workerCalls, target, source.directory(), expectedIds);
     }
 
-    /** Workers that are absent lower the default to 2, but not to 1. */
-    private static int chooseReplicaCount(int workerCount, TableSet tables) {
+    /** Absent workers count, so that a restart cannot lower the replica count of a table. */
+    private static int chooseReplicaCount(int connectedCount, TableSet tables) {
+        int workerCount = Math.max(connectedCount, tables.getState().workerIds().size());
         int usualCount = tables.listManifests().stream()
                 .mapToInt(Manifest::replicaCount)
                 .reduce(CopySets.getDefaultReplicaCount(workerCount), Math::max);
-        return Math.min(
-                usualCount,
-                Math.max(workerCount, Math.clamp(tables.getState().workerIds().size(), 1, 2)));
+        return Math.clamp(workerCount, 1, usualCount);
     }
 }

@@ -10,6 +10,8 @@ import dev.zaffre.storage.WorkerAdministration.WorkerShare;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestPart;
+import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.manifest.Rebalancer;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
@@ -22,9 +24,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -44,8 +48,17 @@ final class PlacementWriter {
     private final TablePins pins;
     private final Holdings holdings;
     private final WorkerCalls workerCalls;
+    private final RevisionCommitter committer;
+    private final Supplier<CatalogChange> beginChange;
 
-    PlacementWriter(TablePins pins, Holdings holdings, WorkerCalls workerCalls) {
+    PlacementWriter(
+            TablePins pins,
+            Holdings holdings,
+            WorkerCalls workerCalls,
+            RevisionCommitter committer,
+            Supplier<CatalogChange> beginChange) {
+        this.committer = committer;
+        this.beginChange = beginChange;
         this.pins = pins;
         this.holdings = holdings;
         this.workerCalls = workerCalls;
@@ -149,13 +162,16 @@ final class PlacementWriter {
 
     /** Gives each file that the worker is assigned, or holds as a substitute, all of its replicas on other workers. */
     private void evacuateWorker(String workerId, CatalogChange change) throws IOException {
+        boolean hasUnknownCopies = holdings.findWorker(workerId) == null
+                && !change.readLatestTables().getState().drainedWorkerIds().contains(workerId);
         reassignFiles(
                 change,
                 drainedIds -> Sets.union(drainedIds, Set.of(workerId)),
-                ring -> createEvacuation(workerId, ring));
+                ring -> createEvacuation(workerId, hasUnknownCopies, ring));
     }
 
-    private Placement createEvacuation(String workerId, CopySets ring) {
+    /** With {@code hasUnknownCopies}, the worker may be the substitute of any absent one. */
+    private Placement createEvacuation(String workerId, boolean hasUnknownCopies, CopySets ring) {
         List<String> eligibleIds = ring.getWorkerIds();
         if (eligibleIds.isEmpty()) {
             throw createRefusal(workerId, "no other worker is connected");
@@ -164,7 +180,10 @@ final class PlacementWriter {
         return entry -> {
             List<String> assignedIds = entry.workerIds();
             List<String> holders = holdings.getHolders(entry.fileId());
-            if (!assignedIds.contains(workerId) && !holders.contains(workerId)) {
+            boolean mayBeSubstitute = hasUnknownCopies
+                    && holders.size() < assignedIds.size()
+                    && !assignedIds.stream().allMatch(ring::containsWorker);
+            if (!assignedIds.contains(workerId) && !holders.contains(workerId) && !mayBeSubstitute) {
                 return rebalancer.recordFile(assignedIds);
             }
             if (holders.isEmpty()) {
@@ -199,6 +218,42 @@ final class PlacementWriter {
             if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {
                 return;
             }
+            for (Manifest manifest : manifests) {
+                String name = manifest.schema().name();
+                Optional<TableVersion> latest = change.readLatestTables().findTable(name);
+                if (!latest.equals(base.findTable(name))
+                        && latest.filter(table -> table.getManifest().isModified())
+                                .isPresent()) {
+                    commitParts(base.getReadableTable(name), manifest);
+                }
+            }
+        }
+    }
+
+    /**
+     * Commits the moves from {@code base} to {@code moved} for a table whose rows change meanwhile. One commit of all parts could
+     * conflict forever, whereas that of one part competes with an append on equal terms.
+     */
+    private void commitParts(TableVersion base, Manifest moved) throws IOException {
+        for (ManifestPart part : moved.parts()) {
+            List<Manifest.Entry> entries = part.entries().stream()
+                    .filter(entry -> !entry.equals(base.getIndex().findEntry(entry.fileId())))
+                    .toList();
+            if (entries.isEmpty()) {
+                continue;
+            }
+            try (CatalogChange change = beginChange.get()) {
+                committer.commitRevision(change, moved.schema().name(), (_, latest) -> {
+                    ManifestRevision revision = new ManifestRevision(latest.getIndex());
+                    for (Manifest.Entry entry : entries) {
+                        Manifest.Entry current = latest.getIndex().findEntry(entry.fileId());
+                        if (current != null && current.equals(base.getIndex().findEntry(entry.fileId()))) {
+                            revision.replaceFiles(List.of(current), List.of(entry));
+                        }
+                    }
+                    return revision;
+                });
+            }
         }
     }
 
@@ -209,16 +264,23 @@ final class PlacementWriter {
         List<Manifest.Entry> copies = new ArrayList<>();
         for (Manifest manifest : tables.listManifests()) {
             int previousCopyCount = copies.size();
-            List<Manifest.Entry> entries = new ArrayList<>();
-            for (Manifest.Entry entry : manifest.entries()) {
-                List<String> workerIds = placement.selectWorkers(entry);
-                entries.add(entry.withWorkerIds(workerIds));
-                if (!workerIds.equals(entry.workerIds())) {
-                    copies.add(entry.withWorkerIds(listCopyTargets(entry, workerIds)));
+            List<ManifestPart> parts = new ArrayList<>();
+            for (ManifestPart part : manifest.parts()) {
+                List<Manifest.Entry> entries = new ArrayList<>();
+                for (Manifest.Entry entry : part.entries()) {
+                    List<String> workerIds = placement.selectWorkers(entry);
+                    entries.add(entry.withWorkerIds(workerIds));
+                    if (!workerIds.equals(entry.workerIds())) {
+                        copies.add(entry.withWorkerIds(listCopyTargets(entry, workerIds)));
+                    }
                 }
+                parts.add(
+                        entries.equals(part.entries())
+                                ? part
+                                : new ManifestPart(List.copyOf(entries), part.statistics(), null));
             }
             if (copies.size() > previousCopyCount) {
-                changedManifests.add(manifest.withEntries(entries));
+                changedManifests.add(manifest.withParts(parts));
             }
         }
         Function<Manifest.Entry, Copy> describeCopy = entry -> new Copy(

@@ -44,7 +44,7 @@ final class SourceDirectory {
                 }
                 if (Files.isDirectory(path)) {
                     refuseTableFormat(path);
-                } else {
+                } else if (path.equals(source) || !path.getFileName().toString().startsWith("_")) {
                     files.add(path);
                 }
             }

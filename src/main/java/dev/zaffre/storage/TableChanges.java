@@ -15,6 +15,7 @@ final class TableChanges {
     private final TableWriter tables;
     private final RowWriter rows;
     private final TableMaintenance maintenance;
+    private final PlacementWriter placement;
     private volatile Predicate<String> isLookupTable = _ -> false;
 
     TableChanges(
@@ -31,6 +32,7 @@ final class TableChanges {
         tables = new TableWriter(importer, workerCalls);
         rows = new RowWriter(importer, rewriteCalls, committer);
         maintenance = new TableMaintenance(pins, holdings, rewriteCalls, committer, beginChange);
+        placement = new PlacementWriter(pins, holdings, workerCalls, committer, beginChange);
     }
 
     /** Handles the changes of {@link TableAdministration}. */
@@ -75,5 +77,9 @@ final class TableChanges {
                     ErrorCode.INVALID_REQUEST,
                     "Cannot add or change table " + tableName + ": a lookup table has that name");
         }
+    }
+
+    PlacementWriter getPlacement() {
+        return placement;
     }
 }

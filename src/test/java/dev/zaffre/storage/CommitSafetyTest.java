@@ -20,7 +20,9 @@ import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,10 +126,7 @@ class CommitSafetyTest {
                     probe,
                     TableAdministration.CHANGE_TABLE,
                     new TableChange(Action.ADD, "t", writeSource(1, 1)));
-            String holderId = StorageCluster.listWorkerIds(3).stream()
-                    .filter(id -> countCopies(id) == 1)
-                    .findFirst()
-                    .orElseThrow();
+            String holderId = findHolderId();
             cluster.stopNode(holderId);
             cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange(holderId));
             probe.complete(Response.of(Empty.INSTANCE));
@@ -154,6 +153,71 @@ class CommitSafetyTest {
         assertThat(cluster.readTable("t")).hasToString("[[1]]");
     }
 
+    @Test
+    void anAbsentWorkerDoesNotLowerTheDefaultReplicaCount() {
+        cluster.startNodes(3);
+        waitForVoterCount(4);
+        addTable("t", writeSource(1, 3));
+        cluster.stopNode("worker-2");
+
+        assertThatThrownBy(() -> cluster.changeTable(WRITER, new TableChange(Action.REPLACE, "t", writeSource(2, 0))))
+                .hasMessageContaining("Cannot store 3 replicas");
+    }
+
+    @Test
+    void aStoppedWorkerThatMayBeASubstituteWithTheLastCopyIsNotDrained() {
+        cluster.startNodes(3);
+        addTable("t", writeSource(1, 1));
+        cluster.startWorker("worker-3");
+        waitForVoterCount(5);
+        cluster.waitUntilCaughtUp("worker-3");
+        cluster.stopNode(findHolderId());
+        cluster.stopNode("worker-3");
+
+        assertThatThrownBy(() -> cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange("worker-3")))
+                .hasMessageContaining("no live worker has a copy of t/a.parquet");
+    }
+
+    @Test
+    void aDrainEndsAlthoughAnAppendPrecedesEachOfItsCommits() {
+        cluster.startNodes(3);
+        Source source = writeSource(1, 1);
+        addTable("t", source);
+        AtomicInteger appendCount = new AtomicInteger();
+        try (Transport client = TestNodes.startTransport("client")) {
+            client.registerHandler(
+                    ClientProbe.PROBE_CLIENT,
+                    (_, _, _) -> CompletableFuture.supplyAsync(
+                            () -> {
+                                if (appendCount.incrementAndGet() < 10) {
+                                    cluster.call(
+                                            WRITER,
+                                            TableAdministration.APPEND_ROWS,
+                                            new Append("t", source, null, appendCount.toString()));
+                                }
+                                return Response.of(Empty.INSTANCE);
+                            },
+                            Thread::startVirtualThread));
+            String holderId = findHolderId();
+            client.connect(cluster.getWriterAddress())
+                    .call(WorkerAdministration.DRAIN_WORKER, new WorkerChange(holderId), TIMEOUT)
+                    .join();
+            // As the command does, because the last append may have given the worker a file.
+            cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange(holderId));
+            cluster.stopNode(holderId);
+        }
+
+        assertThat(appendCount).hasValueLessThan(10);
+        assertThat(cluster.readTable("t")).hasSize(1 + appendCount.get());
+    }
+
+    private String findHolderId() {
+        return StorageCluster.listWorkerIds(3).stream()
+                .filter(id -> countCopies(id) == 1)
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Returns the pending call once its first probe waits for {@code firstResponse}. A second probe finds the client gone. */
     private <H> CompletableFuture<?> runUntilProbe(
             Transport client, CompletableFuture<Response<Empty>> firstResponse, RequestType<H, ?> type, H request) {
@@ -174,9 +238,12 @@ class CommitSafetyTest {
         waitUntil(
                 "every voter has the group",
                 () -> Stream.concat(Stream.of(WRITER), StorageCluster.listWorkerIds(voterCount - 1).stream())
-                        .map(id -> new CatalogFile(new StorageDirectory(cluster.getNodeDirectory(id))).readGroup())
-                        .allMatch(stored ->
-                                stored != null && stored.group().voters().size() == voterCount));
+                        .allMatch(id -> listVoterIds(id).size() == voterCount));
+    }
+
+    private List<String> listVoterIds(String nodeId) {
+        var stored = new CatalogFile(new StorageDirectory(cluster.getNodeDirectory(nodeId))).readGroup();
+        return stored == null ? List.of() : stored.group().listVoterIds();
     }
 
     private Source writeSource(int id, int replicaCount) {

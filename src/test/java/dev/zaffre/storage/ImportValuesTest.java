@@ -158,6 +158,33 @@ class ImportValuesTest {
     }
 
     @Test
+    void plainBytesConflictWithAUuidColumn() {
+        writeFile("first/a.parquet", "SELECT uuid() AS v");
+        writeFile("second/a.parquet", "SELECT '0123456789abcdef'::BLOB AS v");
+        addTable("first");
+
+        assertThatThrownBy(() -> appendFiles("second")).hasMessageContainingAll("is UUID", "but VARBINARY");
+    }
+
+    @Test
+    void aLeadingUnderscoreHidesAnyFileButNoPartitionDirectory() {
+        writeFile("_day=1/a.parquet", "SELECT 1 AS v");
+        writeFile("_tmp_day=2.parquet", "SELECT 2 AS v");
+        addTable("");
+
+        assertThat(readRows()).hasToString("[[1, 1]]");
+    }
+
+    @Test
+    void theNotATimeOfPandasIsNull() throws IOException {
+        copyResource("not-a-time.parquet");
+        addTable("");
+
+        assertThat(readRows())
+                .hasToString("[[null, null, null], [1970-01-01T00:00, 1970-01-01T00:00, 1970-01-01T00:00]]");
+    }
+
+    @Test
     void durationsOfDifferentUnitsConflict() {
         for (TimeUnit unit : List.of(TimeUnit.MILLISECOND, TimeUnit.NANOSECOND)) {
             byte[] schema = new Schema(List.of(Field.nullable("v", new ArrowType.Duration(unit)))).serializeAsMessage();

@@ -133,7 +133,10 @@ public record Manifest(
     }
 
     public Manifest withEntries(List<Entry> entries) {
-        List<ManifestPart> newParts = ManifestPart.partitionEntries(entries, listStoredColumns(schema.columns()));
+        return withParts(ManifestPart.partitionEntries(entries, listStoredColumns(schema.columns())));
+    }
+
+    public Manifest withParts(List<ManifestPart> newParts) {
         return new Manifest(schema, replicaCount, clusteringKey, isModified, newParts, namedRequests, durationUnits);
     }
 

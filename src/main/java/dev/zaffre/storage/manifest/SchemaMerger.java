@@ -184,9 +184,7 @@ public final class SchemaMerger {
         if (left.getLayout() == Layout.DOUBLE && right.getLayout() == Layout.DOUBLE) {
             return Type.DOUBLE;
         }
-        if (left.kind() == Type.Kind.VARBINARY && right.kind() == Type.Kind.VARBINARY) {
-            return Type.VARBINARY;
-        }
+
         if (left.isInteger() && right.isInteger()) {
             return countIntegerDigits(left) > countIntegerDigits(right) ? left : right;
         }
@@ -209,7 +207,7 @@ public final class SchemaMerger {
     }
 
     private static String describeType(FileColumn column) {
-        return Objects.toString(column.type(), "of an unsupported type");
+        return column.type() == null ? "of an unsupported type" : column.type().getCastName();
     }
 
     private static ZaffreException createConflict(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.ByteArena;
@@ -84,7 +85,23 @@ public final class ChunkDecoder {
             offset = page.endOffset();
         }
         memory.free(dictionaryEntries);
+        if (column.type().equals(Type.TIMESTAMP)) {
+            convertNotATimeToNull();
+        }
         return new Vector(column.type(), values, nulls, null);
+    }
+
+    /** In a column without NULLs, fastparquet writes the NaT of pandas as the smallest value. */
+    private void convertNotATimeToNull() {
+        for (int row = 0; row < rowCount; row++) {
+            if (values.getLong(row) == Long.MIN_VALUE) {
+                if (nulls == null) {
+                    nulls = memory.allocateZeroed(rowCount);
+                }
+                nulls.setByte(row, (byte) 1);
+                values.setLong(row, 0);
+            }
+        }
     }
 
     private void decodeDictionaryPage(Page page) throws IOException {

@@ -176,7 +176,7 @@ final class WordReaders {
             }
             case TIMESTAMP_MILLIS -> {
                 for (int index = 0; index < count; index++) {
-                    words[index] = isInfiniteTimestamp(values[index])
+                    words[index] = isSentinelTimestamp(values[index])
                             ? values[index]
                             : Math.multiplyExact(values[index], 1_000);
                 }
@@ -184,16 +184,16 @@ final class WordReaders {
             case TIMESTAMP_NANOS -> {
                 for (int index = 0; index < count; index++) {
                     words[index] =
-                            isInfiniteTimestamp(values[index]) ? values[index] : Math.floorDiv(values[index], 1_000);
+                            isSentinelTimestamp(values[index]) ? values[index] : Math.floorDiv(values[index], 1_000);
                 }
             }
             default -> {}
         }
     }
 
-    /** DuckDB writes infinity as the largest value in every unit, and -infinity as its negation. */
-    private static boolean isInfiniteTimestamp(long value) {
-        return Math.abs(value) == Long.MAX_VALUE;
+    /** DuckDB writes infinity as the largest value in every unit, and -infinity as its negation. The smallest is the NaT of pandas. */
+    private static boolean isSentinelTimestamp(long value) {
+        return Math.abs(value) == Long.MAX_VALUE || value == Long.MIN_VALUE;
     }
 
     private void convertByteArrays(BinaryBuffer values, long[] words, int count) {
