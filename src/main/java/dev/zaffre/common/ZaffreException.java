@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A failure whose code and message are reported to the client. */
 public class ZaffreException extends RuntimeException {
+    /** A message may quote a value of any size, and a failed query keeps it until it is deleted. */
+    private static final int MAX_MESSAGE_LENGTH = 8_000;
+
     private final ErrorCode code;
 
     public ZaffreException(ErrorCode code, String message) {
@@ -13,7 +16,7 @@ public class ZaffreException extends RuntimeException {
     }
 
     public ZaffreException(ErrorCode code, String message, @Nullable Throwable cause) {
-        super(message, cause);
+        super(UserText.truncateText(String.valueOf(message), MAX_MESSAGE_LENGTH), cause);
         this.code = code;
     }
 

@@ -20,9 +20,9 @@ final class PlannerWarmUp {
     }
 
     QueryEngine stopOnFirstQuery(QueryEngine engine) {
-        return (statement, owner) -> {
+        return (statement, owner, replanner) -> {
             stop();
-            return engine.prepare(statement, owner);
+            return engine.prepare(statement, owner, replanner);
         };
     }
 

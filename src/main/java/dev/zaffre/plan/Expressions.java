@@ -1,6 +1,7 @@
 package dev.zaffre.plan;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
@@ -46,7 +47,10 @@ public final class Expressions {
         BitSet columnIndexes = new BitSet();
         switch (expression) {
             case ColumnReference column -> columnIndexes.set(column.index());
-            case Call call -> call.arguments().forEach(argument -> columnIndexes.or(findColumns(argument)));
+            case Call call -> {
+                Cancellation.throwIfCancelled();
+                call.arguments().forEach(argument -> columnIndexes.or(findColumns(argument)));
+            }
             case Literal _ -> {}
         }
         return columnIndexes;
@@ -56,13 +60,15 @@ public final class Expressions {
         return switch (expression) {
             case ColumnReference column -> replacement.apply(column);
             case Literal literal -> literal;
-            case Call call ->
-                new Call(
+            case Call call -> {
+                PlanningBudget.chargeNode(call.arguments().size());
+                yield new Call(
                         call.function(),
                         call.arguments().stream()
                                 .map(argument -> replaceColumns(argument, replacement))
                                 .toList(),
                         call.type());
+            }
         };
     }
 

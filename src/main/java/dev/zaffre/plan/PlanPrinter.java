@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats a plan as indented text. Steps are listed in execution order, and {@code #n} is the input column at index n. */
 public final class PlanPrinter {
+    /** The text is copied several times on its way into the rows of EXPLAIN. */
+    private static final long HEAP_BYTES_PER_CHARACTER = 8;
+
+    private static final int TYPICAL_TERM_LENGTH = 8;
+
     private static final Map<ScalarFunction, String> INFIX_OPERATORS = Map.ofEntries(
             Map.entry(ScalarFunction.AND, "AND"),
             Map.entry(ScalarFunction.OR, "OR"),
@@ -144,6 +149,10 @@ public final class PlanPrinter {
     }
 
     private static String format(Expression expression, IntFunction<String> columnNames) {
+        int literalLength = expression instanceof Literal literal
+                ? String.valueOf(literal.text()).length()
+                : 0;
+        PlanningBudget.chargeBytes(HEAP_BYTES_PER_CHARACTER * (TYPICAL_TERM_LENGTH + literalLength));
         return switch (expression) {
             case ColumnReference column -> columnNames.apply(column.index());
             case Literal literal ->

@@ -5,6 +5,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.parser.Lexer;
@@ -41,7 +42,13 @@ public final class PredicatePlanner {
         String sql = "SELECT 1 FROM \"" + tableName.replace("\"", "\"\"") + "\" WHERE (\n" + predicate + "\n)";
         try {
             requireOneExpression(predicate);
-            return findScan(new QueryPlanner(new SchemaCatalog(tables), Configuration.DEFAULTS).plan(sql), tableName);
+            QueryPlanner planner = new QueryPlanner(new SchemaCatalog(tables), Configuration.DEFAULTS);
+            long limitBytes = Runtime.getRuntime().maxMemory() / 8;
+            return new PlanningBudget(limitBytes, "an eighth of the Java heap", _ -> {}).runPlanning(() -> {
+                QueryPlan plan = planner.plan(sql);
+                PlanningBudget.chargeBytes(QueryPlanner.estimateHeapBytes(plan));
+                return findScan(plan, tableName);
+            });
         } catch (ZaffreException e) {
             // The predicate starts in the second line of the statement.
             String message = LINE_NUMBER

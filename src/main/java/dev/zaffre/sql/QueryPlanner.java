@@ -21,6 +21,7 @@ import dev.zaffre.sql.parser.Parameters;
 import dev.zaffre.sql.parser.QueryParser;
 import dev.zaffre.sql.parser.Token;
 import dev.zaffre.sql.physical.Fragmenter;
+import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -31,6 +32,9 @@ public final class QueryPlanner {
     private static final Set<String> UNSUPPORTED_STATEMENTS = Set.of(
             "insert update delete merge truncate create drop alter copy grant revoke set begin commit rollback analyze"
                     .split(" "));
+
+    /** The heap of a plan's objects and encoded copies for each byte of its encoding. */
+    private static final long PLAN_EXPANSION_RATIO = 8;
 
     /** What is valid for as long as the catalog returns the same list of tables. */
     private record Generation(List<TableSchema> tables, QueryParser parser, PlanCache cache) {}
@@ -64,6 +68,12 @@ public final class QueryPlanner {
         this.fragmenterOptions = fragmenterOptions;
         this.sharedImageRowLimit = sharedImageRowLimit;
         this.cacheSize = cacheSize;
+    }
+
+    /** Returns the heap that an execution of {@code plan} takes; a lower bound if that exceeds the whole heap. */
+    public static long estimateHeapBytes(QueryPlan plan) {
+        return PLAN_EXPANSION_RATIO
+                * RecordCodec.measureValue(plan, Runtime.getRuntime().maxMemory() / PLAN_EXPANSION_RATIO);
     }
 
     public QueryPlan plan(String sql) {

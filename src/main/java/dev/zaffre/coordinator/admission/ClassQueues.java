@@ -5,7 +5,9 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ public final class ClassQueues {
     /** This many queries have a thread while they wait for their images and their first permit. The rest have none. */
     private static final int MAX_STARTING_COUNT = 256;
 
+    /** Like {@link #MAX_STARTING_COUNT}, for the builds of images with each nesting height. */
+    private static final int MAX_STARTING_BUILD_COUNT = 64;
+
     private static final long MIN_BACKOFF_MILLIS = 20;
 
     private final int minRunningCount;
@@ -34,6 +39,7 @@ public final class ClassQueues {
     private final int congestedCount;
     private final Duration maxWait;
     private final AdmissionQueue starts = new AdmissionQueue(null);
+    private final Map<Integer, AdmissionQueue> buildStartsByHeight = new ConcurrentHashMap<>();
     private final AdmissionQueue runs = new AdmissionQueue(RUN_PERMIT_TIMEOUT);
     private final AdmissionQueue retries = new AdmissionQueue(RETRY_PERMIT_TIMEOUT);
     private volatile @Nullable Retry latestRetry;
@@ -64,6 +70,14 @@ public final class ClassQueues {
 
     public Permit requestStartPermit(QueryOwner owner, double cost) {
         return starts.requestPermit(owner, cost);
+    }
+
+    /** A build holds this permit while it waits for builds of a lower {@code height}, so one queue for all could deadlock. */
+    public Permit requestBuildStartPermit(QueryOwner owner, double cost, int height) {
+        AdmissionQueue queue = buildStartsByHeight.computeIfAbsent(height, _ -> new AdmissionQueue(null));
+        int limit = Math.ceilDiv(MAX_STARTING_BUILD_COUNT, Math.max(1, height));
+        queue.setLimits(limit, 2 * limit);
+        return queue.requestPermit(owner, cost);
     }
 
     public Permit requestPermit(QueryOwner owner, double cost, int workerCount) {

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.PlanRunner;
 import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.storage.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Runs the plan of an image build, which may outlive the query that asked for it. Its result has one column. */
@@ -45,20 +47,39 @@ record BuildRunner(
         QueryScope scope = new QueryScope(owner);
         var _ = rows.whenComplete((_, _) -> scope.cancel());
         TableSnapshot tables = services.storage().pinTablesWithoutLease();
-        BlockingTasks.start(() -> {
-            try (tables) {
-                CollectingTarget target =
-                        new CollectingTarget(plan.getRoot().root().getOutputTypes());
-                new PlanExecution(plan, tables, services, scope, monitor, inheritedImages, retryPolicies.get())
-                        .run(target);
-                rows.complete(target.getRows().stream()
-                        .map(row -> List.of(requireNonNull(row.getFirst())))
-                        .toList());
-
-            } catch (RuntimeException | Error e) {
-                rows.completeExceptionally(e);
+        // Whoever sets it, the start or an earlier end, releases the tables.
+        AtomicBoolean isClaimed = new AtomicBoolean();
+        var _ = rows.whenComplete((_, _) -> {
+            if (!isClaimed.getAndSet(true)) {
+                tables.close();
             }
         });
+        try {
+            PlanExecution execution =
+                    new PlanExecution(plan, tables, services, scope, monitor, inheritedImages, retryPolicies.get());
+            Permit permit = execution.requestBuildStartPermit();
+            var _ = rows.whenComplete((_, _) -> permit.close());
+            var _ = permit.whenGranted().thenRun(() -> {
+                if (!isClaimed.getAndSet(true)) {
+                    BlockingTasks.start(() -> collectRows(plan, execution, tables, rows));
+                }
+            });
+        } catch (RuntimeException e) {
+            rows.completeExceptionally(e);
+        }
         return rows;
+    }
+
+    private static void collectRows(
+            QueryPlan plan, PlanExecution execution, TableSnapshot tables, CompletableFuture<List<List<Object>>> rows) {
+        try (tables) {
+            CollectingTarget target = new CollectingTarget(plan.getRoot().root().getOutputTypes());
+            execution.run(target);
+            rows.complete(target.getRows().stream()
+                    .map(row -> List.of(requireNonNull(row.getFirst())))
+                    .toList());
+        } catch (RuntimeException | Error e) {
+            rows.completeExceptionally(e);
+        }
     }
 }

@@ -63,17 +63,18 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     }
 
     @Override
-    public PreparedQuery prepare(SqlStatement statement, QueryOwner owner) {
-        return new DistributedQuery(() -> planStatement(statement), owner, services);
+    public PreparedQuery prepare(SqlStatement statement, QueryOwner owner, Replanner replanner) {
+        return new DistributedQuery(() -> planStatement(statement, replanner), owner, services);
     }
 
-    private PinnedPlan planStatement(SqlStatement statement) {
+    private PinnedPlan planStatement(SqlStatement statement, Replanner replanner) {
         TableSnapshot tables = services.storage().pinTables();
         try {
             return new PinnedPlan(
                     catalog.planWith(tables, () -> planner.plan(statement)),
                     tables,
-                    () -> catalog.planWith(tables, () -> planner.planWithPartitionedJoins(statement)));
+                    () -> replanner.submitPlanning(
+                            () -> catalog.planWith(tables, () -> planner.planWithPartitionedJoins(statement))));
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;

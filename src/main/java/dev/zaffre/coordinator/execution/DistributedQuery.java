@@ -30,7 +30,7 @@ final class DistributedQuery implements PreparedQuery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQuery.class);
 
     /** {@code partitionedPlan} plans the statement again, for the same tables, with as few broadcasts as possible. */
-    record PinnedPlan(QueryPlan plan, TableSnapshot tables, Supplier<QueryPlan> partitionedPlan) {}
+    record PinnedPlan(QueryPlan plan, TableSnapshot tables, Supplier<CompletableFuture<QueryPlan>> partitionedPlan) {}
 
     private final ExecutionServices services;
     private volatile PlanMonitor monitor;
@@ -45,7 +45,7 @@ final class DistributedQuery implements PreparedQuery {
     private volatile @Nullable Double releasedAfterMillis;
 
     private volatile QueryPlan plan;
-    private final Supplier<QueryPlan> partitionedPlan;
+    private final Supplier<CompletableFuture<QueryPlan>> partitionedPlan;
     private final TableSnapshot tables;
     private final PlanExecution execution;
 
@@ -58,7 +58,12 @@ final class DistributedQuery implements PreparedQuery {
 
         this.services = services;
         monitor = new PlanMonitor(plan.analyzedPlan() != null);
-        execution = new PlanExecution(plan.getExecutedPlan(), tables, services, scope, monitor);
+        try {
+            execution = new PlanExecution(plan.getExecutedPlan(), tables, services, scope, monitor);
+        } catch (RuntimeException e) {
+            tables.close();
+            throw e;
+        }
         planningMillis = toMillis(System.nanoTime() - submittedNanos);
     }
 
@@ -137,7 +142,7 @@ final class DistributedQuery implements PreparedQuery {
             execution.run(createTarget.apply(plan));
         } catch (ZaffreException failure) {
             QueryPlan fallback = failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED && !execution.hasAcquiredImages()
-                    ? partitionedPlan.get()
+                    ? awaitPartitionedPlan()
                     : plan;
             if (fallback.equals(plan)) {
                 throw failure;
@@ -148,6 +153,12 @@ final class DistributedQuery implements PreparedQuery {
             new PlanExecution(fallback.getExecutedPlan(), tables, services, scope, monitor)
                     .run(createTarget.apply(fallback));
         }
+    }
+
+    private QueryPlan awaitPartitionedPlan() {
+        CompletableFuture<QueryPlan> planning = partitionedPlan.get();
+        scope.addCancellationListener(() -> planning.cancel(false));
+        return scope.await(planning);
     }
 
     /** Runs the plan without keeping its rows, and returns the text of EXPLAIN ANALYZE. */

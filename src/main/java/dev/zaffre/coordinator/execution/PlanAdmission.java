@@ -47,7 +47,15 @@ final class PlanAdmission {
 
     /** Requests the permit to take a thread and prepare. The grant of the first attempt's permit releases it. */
     Permit requestStartPermit() {
-        Permit permit = queues.requestStartPermit(owner, computeCost());
+        return closeAtFirstGrant(queues.requestStartPermit(owner, computeCost()));
+    }
+
+    /** Like {@link #requestStartPermit}, for a build whose plan has {@code height} levels of nested images. */
+    Permit requestBuildStartPermit(int height) {
+        return closeAtFirstGrant(queues.requestBuildStartPermit(owner, computeCost(), height));
+    }
+
+    private Permit closeAtFirstGrant(Permit permit) {
         var _ = firstGrant.thenRun(permit::close);
         return permit;
     }

@@ -20,6 +20,7 @@ import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.lookup.VersionChecker;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
@@ -130,6 +131,18 @@ final class PlanExecution {
 
     Permit requestStartPermit() {
         return admission.requestStartPermit();
+    }
+
+    Permit requestBuildStartPermit() {
+        return admission.requestBuildStartPermit(computeImageHeight(plan));
+    }
+
+    private static int computeImageHeight(QueryPlan plan) {
+        return plan.images().stream()
+                .mapToInt(image ->
+                        image instanceof ImageSpec.QueryImage subquery ? 1 + computeImageHeight(subquery.plan()) : 1)
+                .max()
+                .orElse(0);
     }
 
     /** Throws BUSY if the workers cannot take another plan of this size soon. */

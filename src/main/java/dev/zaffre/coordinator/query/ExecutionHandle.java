@@ -5,20 +5,14 @@ import dev.zaffre.coordinator.query.PreparedQuery.Statistics;
 import dev.zaffre.plan.PlanOutline;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
+import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
-import dev.zaffre.transport.codec.RecordCodec;
 import java.util.concurrent.CompletableFuture;
 
 /** A query's execution, and the heap that it is charged. Once the workers have released it, only a summary stays. Thread-safe. */
 final class ExecutionHandle {
     private static final long ACTIVE_BASE_BYTES = 16 << 10;
     private static final long RELEASED_BASE_BYTES = 3 << 10;
-    /** The heap of a plan's objects for each byte of its encoding. */
-    private static final long PLAN_EXPANSION_RATIO = 8;
-    /** Planning that allocates less cannot have made a large plan, so that plan is not encoded to learn its size. */
-    private static final long MAX_UNMEASURED_ALLOCATION = 512 << 10;
-    /** The bytes that planning allocates for each one that the plan keeps. */
-    private static final long GARBAGE_RATIO = 8;
 
     private sealed interface State {}
 
@@ -35,12 +29,9 @@ final class ExecutionHandle {
         state = new Active(execution);
     }
 
-    /** Returns the heap to reserve for an execution of {@code plan}, whose planning allocated {@code allocatedBytes}. */
-    static long estimateHeapBytes(SqlStatement statement, QueryPlan plan, long allocatedBytes) {
-        long planBytes = allocatedBytes <= MAX_UNMEASURED_ALLOCATION
-                ? allocatedBytes / GARBAGE_RATIO
-                : PLAN_EXPANSION_RATIO * RecordCodec.encodeValue(plan).length;
-        return ACTIVE_BASE_BYTES + statement.estimateHeapBytes() + planBytes;
+    /** Returns the heap to reserve for an execution of {@code plan}. */
+    static long estimateHeapBytes(SqlStatement statement, QueryPlan plan) {
+        return ACTIVE_BASE_BYTES + statement.estimateHeapBytes() + QueryPlanner.estimateHeapBytes(plan);
     }
 
     void start(String queryId, ResultWriter writer) {

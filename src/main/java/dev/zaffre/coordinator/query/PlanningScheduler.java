@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.zaffre.coordinator.admission.FairExecutor;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -43,6 +44,11 @@ final class PlanningScheduler implements AutoCloseable {
                 fastLengthsByShape.invalidate(shape);
             }
         });
+    }
+
+    /** Returns the executor of long statements, which runs one task at a time. */
+    Executor getSerialExecutor(QueryOwner owner, long length) {
+        return longExecutor.bindOwner(owner, length + 1.0);
     }
 
     @Override

@@ -280,7 +280,9 @@ public final class Query {
                 && System.nanoTime() - submitNanos - elapsedNanos > PLAN_RETENTION_NANOS
                 && execution.getStatistics().releasedAfterMs() != null) {
             isPlanDiscarded = true;
-            execution.discardPlan(sql.length() + columns.toString().length());
+            execution.discardPlan(sql.length()
+                    + columns.toString().length()
+                    + String.valueOf(getError()).length());
         }
     }
 

@@ -10,6 +10,8 @@ import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.plan.PlanningBudget;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Bounds the number of open queries and of running exports, and the heap that their statements and plans take. Thread-safe. */
@@ -58,11 +60,32 @@ final class QueryQuotas {
 
     /** Throws BUSY if the owner has its share of the heap, and MEMORY_LIMIT_EXCEEDED if waiting would not help. */
     Reservation reserveHeap(QueryOwner owner, boolean isInteractive, long byteCount) {
+        checkHeapLimit(byteCount);
+        return resizeHeap(heap.openReservation(owner, isInteractive), owner, byteCount);
+    }
+
+    /** Throws MEMORY_LIMIT_EXCEEDED if no query may take {@code byteCount}. */
+    void checkHeapLimit(long byteCount) {
         if (byteCount > heap.getCapacity() / 2) {
             throw new ZaffreException(ErrorCode.MEMORY_LIMIT_EXCEEDED, describeHeapExcess(byteCount, "half"));
         }
+    }
+
+    /** Runs {@code planning}, and reserves its heap as that grows. It fails like {@link #reserveHeap}. */
+    <T> T runPlanning(QueryOwner owner, Supplier<T> planning) {
+        try (Reservation reservation = heap.openReservation(owner, /* isInteractive= */ false)) {
+            return createBudget(byteCount -> resizeHeap(reservation, owner, byteCount))
+                    .runPlanning(planning);
+        }
+    }
+
+    PlanningBudget createBudget(LongConsumer reserveHeap) {
+        return new PlanningBudget(heap.getCapacity() / 2, "half of " + QuerySettings.HEAP_LIMIT.key(), reserveHeap);
+    }
+
+    private Reservation resizeHeap(Reservation reservation, QueryOwner owner, long byteCount) {
         return resizeOrRefuse(
-                heap.openReservation(owner, isInteractive),
+                reservation,
                 byteCount,
                 () -> describeHeapExcess(byteCount, "the share that user " + owner.user() + " has left"));
     }

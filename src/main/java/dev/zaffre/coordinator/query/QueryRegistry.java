@@ -1,11 +1,12 @@
 package dev.zaffre.coordinator.query;
 
-import com.sun.management.ThreadMXBean;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
@@ -20,7 +21,6 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
 import dev.zaffre.sql.SqlStatement;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +47,10 @@ public final class QueryRegistry implements AutoCloseable {
     /** A frame typically has half the bytes of its rows. */
     private static final double ENCODED_SIZE_RATIO = 0.5;
 
-    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    /** Bounds the time for which a client that keeps waiting can hold a planning thread. */
+    private static final Duration PLANNING_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final int MAX_DELETED_MESSAGE_LENGTH = 500;
 
     private record DeletedQuery(User owner, User canceller, QueryStatus status) {}
 
@@ -112,8 +115,10 @@ public final class QueryRegistry implements AutoCloseable {
     /** Runs {@code planning} of {@code sql}, which starts no query, on a planning thread. */
     public <T> CompletableFuture<T> submitPlanning(User user, String sql, Supplier<T> planning) {
         CompletableFuture<T> future = new CompletableFuture<>();
+        QueryOwner owner = createOwner(user, 0, sql);
         return future.completeAsync(
-                planning, task -> schedulePlanning(createOwner(user, 0, sql), new SqlStatement(sql), task, future));
+                () -> planUntilDone(future, () -> quotas.runPlanning(owner, planning)),
+                task -> schedulePlanning(owner, new SqlStatement(sql), task, future));
     }
 
     /** Returns an empty account for the objects that {@code category} names. Each category is one application of {@code user}. */
@@ -193,7 +198,10 @@ public final class QueryRegistry implements AutoCloseable {
     private void deleteQuery(Query query, User canceller) {
         if (openQueries.containsKey(query.getId())) {
             query.closeQuery(createCancellationError(query.getOwner(), canceller));
-            deletedQueriesById.put(query.getId(), new DeletedQuery(query.getOwner(), canceller, query.getStatus()));
+            deletedQueriesById.put(
+                    query.getId(),
+                    new DeletedQuery(
+                            query.getOwner(), canceller, query.getStatus().truncateError(MAX_DELETED_MESSAGE_LENGTH)));
             openQueries.remove(query.getId());
         }
     }
@@ -245,7 +253,7 @@ public final class QueryRegistry implements AutoCloseable {
         }
         Query query;
         try {
-            query = admitQuery(submission);
+            query = admitQuery(submission, future);
         } catch (RuntimeException | Error e) {
             refuseSubmission(future, ZaffreException.from(e));
             return;
@@ -259,11 +267,40 @@ public final class QueryRegistry implements AutoCloseable {
         }
     }
 
+    /** Runs {@code planning}, which stops if {@code future} is cancelled or times out. */
+    private static <T> T planUntilDone(CompletableFuture<?> future, Supplier<T> planning) {
+        Timeouts.runOnTimeout(
+                future,
+                PLANNING_TIMEOUT,
+                () -> future.completeExceptionally(new ZaffreException(
+                        ErrorCode.QUERY_TIMEOUT,
+                        "The statement was not planned within " + PLANNING_TIMEOUT.toSeconds() + " s")));
+        return Cancellation.runCancellable(future::isDone, planning);
+    }
+
+    /** An admitted query must not become BUSY, so this reserves no heap. One such planning runs at a time instead. */
+    private CompletableFuture<QueryPlan> submitReplanning(
+            QueryOwner owner, SqlStatement statement, Supplier<QueryPlan> planning) {
+        CompletableFuture<QueryPlan> future = new CompletableFuture<>();
+        return future.completeAsync(
+                () -> planUntilDone(future, () -> {
+                    QueryPlan plan = quotas.createBudget(_ -> {}).runPlanning(planning);
+                    quotas.checkHeapLimit(ExecutionHandle.estimateHeapBytes(statement, plan));
+                    return plan;
+                }),
+                planningScheduler.getSerialExecutor(owner, statement.computeLength()));
+    }
+
     /** Plans the query and acquires all its resources, or none. */
-    private Query admitQuery(Submission submission) {
+    private Query admitQuery(Submission submission, CompletableFuture<?> future) {
         QueryOwner owner = submission.resourceOwner();
-        long startAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
-        PreparedQuery execution = engine.prepare(submission.statement(), owner);
+        SqlStatement statement = submission.statement();
+        PreparedQuery execution = planUntilDone(
+                future,
+                () -> quotas.runPlanning(
+                        owner,
+                        () -> engine.prepare(
+                                statement, owner, planning -> submitReplanning(owner, statement, planning))));
         List<Runnable> rollbackActions = new ArrayList<>(List.of(execution::cancel));
         try {
             if (isShuttingDown) {
@@ -277,11 +314,8 @@ public final class QueryRegistry implements AutoCloseable {
             rollbackActions.add(export::close);
             concurrencyLimits.checkCapacity(owner);
             execution.checkCapacity();
-            long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startAllocatedBytes;
             Reservation heap = quotas.reserveHeap(
-                    owner,
-                    workload.interactive(),
-                    ExecutionHandle.estimateHeapBytes(submission.statement(), plan, allocatedBytes));
+                    owner, workload.interactive(), ExecutionHandle.estimateHeapBytes(statement, plan));
             rollbackActions.add(heap::close);
             long expectedBytes = (long) (ENCODED_SIZE_RATIO * plan.estimatedRowCount() * plan.estimatedRowSize());
             SpooledResult result = spool.admitResult(

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.query;
 
+import dev.zaffre.common.UserText;
 import dev.zaffre.transport.http.HttpResponses.ErrorDetail;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,15 @@ public record QueryStatus(
         long rowCount,
         @Nullable ErrorDetail error,
         Stats stats) {
+    QueryStatus truncateError(int maxLength) {
+        if (error == null) {
+            return this;
+        }
+        String message = UserText.truncateText(error.message(), maxLength);
+        return new QueryStatus(
+                queryId, state, rowCount, new ErrorDetail(error.code(), message, error.retryable()), stats);
+    }
+
     /** The {@code stats} that docs/api.md describes. */
     public record Stats(
             double planningMs,

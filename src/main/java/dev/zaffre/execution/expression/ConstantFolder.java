@@ -2,16 +2,20 @@ package dev.zaffre.execution.expression;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanningBudget;
 import java.util.List;
 
 /** Evaluates expressions without column references, for the planner. */
 public final class ConstantFolder {
     private static final long MEMORY_LIMIT = 64L << 20;
+    /** The heap for each byte of a string: its copy, and two buffers of UTF-16 or hexadecimal digits. */
+    private static final long STRING_EXPANSION_RATIO = 5;
     /** A new pool for each evaluation would schedule a timer each time. */
     private static final ThreadLocal<MemoryPool> POOLS =
             ThreadLocal.withInitial(() -> new MemoryPool("constant folding", MEMORY_LIMIT));
@@ -23,6 +27,9 @@ public final class ConstantFolder {
         MemoryPool pool = POOLS.get();
         try (MemoryContext memory = pool.createContext()) {
             Vector result = Evaluator.create(expression, memory).evaluate(new Batch(1, List.of()));
+            if (result.getLayout() == Layout.STRING && !result.isNull(0)) {
+                PlanningBudget.chargeBytes(STRING_EXPANSION_RATIO * result.getStringLength(0));
+            }
             return Literal.of(expression.type(), JavaValues.get(result, 0));
         } finally {
             pool.trim();

@@ -13,6 +13,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relations;
@@ -109,6 +110,7 @@ final class ExpressionBinder {
     }
 
     Expression bind(RexNode node) {
+        PlanningBudget.chargeNode(0);
         Expression value = switch (node) {
             case RexInputRef field -> context.requireSupported(fields.get(field.getIndex()));
             case RexDynamicParam parameter -> requireNonNull(context.parameters.get(parameter.getIndex()));

@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class ColumnRegistry {
     }
 
     public ColumnReference create(Type type) {
+        PlanningBudget.chargeNode(0);
         columns.add(new ColumnReference(columns.size(), type));
         return columns.getLast();
     }

@@ -16,6 +16,7 @@ import dev.zaffre.execution.expression.ConstantFolder;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ final class Simplifier {
     private Simplifier() {}
 
     static Expression simplify(Call call) {
+        PlanningBudget.chargeNode(call.arguments().size());
         if (Scalars.listStrictArguments(call).stream().anyMatch(Scalars::isNull)) {
             return new Literal(call.type(), null);
         }
@@ -55,6 +57,8 @@ final class Simplifier {
         try {
             return ConstantFolder.evaluate(call);
         } catch (ZaffreException _) {
+            // This throws if the cause was a cancellation or the budget.
+            PlanningBudget.chargeBytes(0);
             return call;
         }
     }

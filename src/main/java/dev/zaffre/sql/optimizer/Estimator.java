@@ -5,6 +5,7 @@ import static dev.zaffre.sql.logical.Scalars.isCall;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -72,6 +73,7 @@ public final class Estimator {
     }
 
     public double estimateRowCount(Relation relation) {
+        Cancellation.throwIfCancelled();
         Double rowCount = rowCounts.get(relation);
         if (rowCount == null) {
             rowCount = Math.min(computeRowCount(relation), 1e18);

@@ -2,6 +2,7 @@ package dev.zaffre.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.util.ArrayList;
@@ -130,6 +131,7 @@ final class NameValidator extends SqlValidatorImpl {
 
     @Override
     public RelDataType deriveType(SqlValidatorScope scope, SqlNode expression) {
+        Cancellation.throwIfCancelled();
         RelDataType type = super.deriveType(scope, expression);
         if (expression instanceof SqlIdentifier column) {
             refuseAmbiguousColumn(column, scope);

@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.PlanningBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -165,6 +166,7 @@ final class RelationConverter extends SqlToRelConverter {
 
     @Override
     protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard block) {
+        PlanningBudget.chargeNode(0);
         if (node instanceof SqlIdentifier column) {
             return outerBlocks.isEmpty() ? null : convertOuterColumn(column, block);
         }

@@ -51,6 +51,11 @@ public final class RecordCodec {
                 .array();
     }
 
+    /** Returns about the size of the encoding of {@code value}. It stops counting once that exceeds {@code maxByteCount}. */
+    public static long measureValue(Object value, long maxByteCount) {
+        return SizeCounter.countBytes(value, maxByteCount);
+    }
+
     /** Throws WORKER_LOST if {@code bytes} are damaged, and INTERNAL_ERROR if they are not an instance of {@code type}. */
     public static <T> T decodeValue(byte[] bytes, Class<T> type) {
         int length = bytes.length - Integer.BYTES;

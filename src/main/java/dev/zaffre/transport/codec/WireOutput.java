@@ -3,8 +3,12 @@ package dev.zaffre.transport.codec;
 import java.util.Arrays;
 
 /** A growing byte array of variable-length integers and byte strings, which {@link WireInput} reads. */
-public final class WireOutput {
+public sealed class WireOutput permits SizeCounter {
     private static final int MAX_INTEGER_BYTE_COUNT = 10;
+    private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
+
+    /** A larger array grows by half, and no longer fourfold. */
+    private static final int MAX_SMALL_CAPACITY = 1 << 20;
 
     private byte[] bytes = new byte[128];
     private int length;
@@ -50,9 +54,14 @@ public final class WireOutput {
         return Arrays.copyOf(bytes, length);
     }
 
+    static int computeCapacity(int capacity, int requiredCapacity) {
+        long grownCapacity = capacity <= MAX_SMALL_CAPACITY ? 4L * capacity : 3L * capacity / 2;
+        return Math.max(requiredCapacity, (int) Math.min(grownCapacity, MAX_CAPACITY));
+    }
+
     private void ensureSpace(int byteCount) {
         if (bytes.length - length < byteCount) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, byteCount), 4 * bytes.length));
+            bytes = Arrays.copyOf(bytes, computeCapacity(bytes.length, Math.addExact(length, byteCount)));
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.http.ApiHarness.Reply;
 import java.io.IOException;
 import java.net.Socket;
@@ -69,6 +70,20 @@ class IsolationTest {
             planningEnd.complete(null);
         }
         assertThat(replies).allMatch(reply -> reply.join().getStatus() == 201);
+    }
+
+    @Test
+    void failedAndDeletedQueriesKeepOnlyStartOfError() {
+        api = new ApiHarness(directory);
+        FakeQuery query = FakeQuery.createIdle(1);
+        String queryId = api.submitQuery(query);
+
+        query.getWriter().fail(new ZaffreException(ErrorCode.INVALID_VALUE, "x".repeat(900_000)));
+        assertThat(api.fetchStatus(queryId).at("/error/message").asText().length())
+                .isEqualTo(8_003);
+
+        api.deleteQuery(queryId);
+        assertThat(api.fetchStatus(queryId).at("/error/message").asText()).isEqualTo("x".repeat(500) + "...");
     }
 
     @Test
