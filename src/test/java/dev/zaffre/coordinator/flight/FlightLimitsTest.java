@@ -84,7 +84,7 @@ class FlightLimitsTest {
 
     @Test
     void anUnreadStreamExpiresAndFreesItsBatch() {
-        startCluster(Map.of("query.idle_timeout", "3s"));
+        startCluster(Map.of("query.idle_timeout", "5s"));
         Iterator<Flight.FlightData> stream = openSingleBatchStream();
 
         waitUntil("the query has expired", () -> cluster.sumMetric("zaffre_open_queries") == 0);
@@ -132,17 +132,7 @@ class FlightLimitsTest {
         Queue<Status> statuses = new ConcurrentLinkedQueue<>();
 
         for (int index = 0; index < 20; index++) {
-            ClientCall<Flight.FlightData, Flight.PutResult> call =
-                    channel.newCall(FlightServiceGrpc.getDoPutMethod(), CallOptions.DEFAULT);
-            call.start(
-                    new ClientCall.Listener<>() {
-                        @Override
-                        public void onClose(Status status, Metadata trailers) {
-                            statuses.add(status);
-                        }
-                    },
-                    new Metadata());
-            call.sendMessage(message);
+            startUpload(channel, statuses).sendMessage(message);
         }
 
         waitUntil("most uploads are refused", () -> statuses.size() >= 12);
@@ -187,6 +177,39 @@ class FlightLimitsTest {
                     "a TCP probe is scheduled",
                     () -> readTcpSockets().stream().anyMatch(line -> line.matches(pattern)));
         }
+    }
+
+    @Test
+    void callsBeyondTheLimitOfAllConnectionsAreBusy() {
+        startCluster(Map.of("http.max_connections", "2048"));
+        ManagedChannel otherChannel = openChannel();
+        Queue<Status> statuses = new ConcurrentLinkedQueue<>();
+        try {
+            for (int index = 0; index < 2000; index++) {
+                var _ = startUpload(index % 2 == 0 ? channel : otherChannel, statuses);
+            }
+
+            waitUntil("a call is refused", () -> !statuses.isEmpty());
+            assertThat(statuses.element().getDescription()).contains("BUSY", "2048 open Flight calls");
+        } finally {
+            otherChannel.shutdownNow();
+        }
+    }
+
+    /** Starts a DoPut call, whose final status is added to {@code statuses}. */
+    private static ClientCall<Flight.FlightData, Flight.PutResult> startUpload(
+            ManagedChannel channel, Queue<Status> statuses) {
+        ClientCall<Flight.FlightData, Flight.PutResult> call =
+                channel.newCall(FlightServiceGrpc.getDoPutMethod(), CallOptions.DEFAULT);
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                        statuses.add(status);
+                    }
+                },
+                new Metadata());
+        return call;
     }
 
     private static List<String> readTcpSockets() {
