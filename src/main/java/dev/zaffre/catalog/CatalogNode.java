@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,11 @@ public final class CatalogNode {
     /** The shorter of the last two writes, so that a pause does not look like a slow disk. */
     private long writeNanos;
 
+    /** The log with which this node entered its group. */
+    private @Nullable VoterLog initialLog;
+
+    private volatile boolean hasWriteFailed;
+    private volatile BooleanSupplier isDiskUnusable = () -> false;
     private volatile boolean isLeader;
 
     /** A node whose tables are in an earlier format has no {@code stored} group, and joins only {@code requiredClusterId}. */
@@ -108,6 +114,11 @@ public final class CatalogNode {
         return peers.isResponsive(nodeId);
     }
 
+    /** While {@code condition} holds, the node votes only for lack of others, as after a failed write of its log. */
+    public void setUnusableDiskCondition(BooleanSupplier condition) {
+        isDiskUnusable = condition;
+    }
+
     public void registerMetrics(Metrics metrics) {
         metrics.registerGauge(
                 "zaffre_catalog_leader", "1 on the leader of the catalog's voters.", () -> isLeader ? 1 : 0);
@@ -118,8 +129,10 @@ public final class CatalogNode {
                     () -> listVoterIds().size());
             metrics.registerGauge(
                     "zaffre_catalog_responsive_voters",
-                    "Voters that respond to this coordinator.",
-                    () -> listVoterIds().stream().filter(this::isResponsive).count());
+                    "Voters that respond to this coordinator, and whose disks are neither full nor failed.",
+                    () -> listVoterIds().stream()
+                            .filter(id -> isResponsive(id) && !isUnwritable(id))
+                            .count());
         }
     }
 
@@ -164,10 +177,23 @@ public final class CatalogNode {
 
     void writeGroup(StoredGroup stored) throws IOException {
         long startNanos = environment.getNanos();
-        environment.writeGroup(stored);
+        try {
+            environment.writeGroup(stored);
+        } catch (IOException e) {
+            hasWriteFailed = true;
+            throw e;
+        }
+        hasWriteFailed = false;
         long durationNanos = environment.getNanos() - startNanos;
         writeNanos = Math.min(lastWriteNanos, durationNanos);
         lastWriteNanos = durationNanos;
+    }
+
+    /** Returns whether the disk of a node is known to be full or failed. Thread-safe. */
+    boolean isUnwritable(String nodeId) {
+        return nodeId.equals(self.id())
+                ? hasWriteFailed || isDiskUnusable.getAsBoolean()
+                : peers.findStatus(nodeId).filter(NodeStatus::isUnwritable).isPresent();
     }
 
     /** Returns the duration of a write on the slowest disk of the fastest majority of the responsive voters. */
@@ -398,6 +424,7 @@ public final class CatalogNode {
         }
         group = next;
         fence = null;
+        initialLog = log;
         committedState = next.initialState();
         voter = next.listVoterIds().contains(self.id()) ? new Voter(this, next, log) : null;
     }
@@ -413,6 +440,7 @@ public final class CatalogNode {
             recipientIds.addAll(listVoterIds());
         }
         if (tickCount++ % TICKS_PER_DISCOVERY == 0) {
+            retryFailedWrite();
             contactCoordinators();
             if (self.isCoordinator()) {
                 peers.listResponsiveMembers().forEach(member -> recipientIds.add(member.id()));
@@ -425,6 +453,18 @@ public final class CatalogNode {
         ensureVoterRunning();
         if (voter != null && branches.isGroupContested()) {
             voter.proposeSuccessor();
+        }
+    }
+
+    /** A replaced voter writes nothing else, so only this shows that its disk has recovered. */
+    private void retryFailedWrite() {
+        VoterGroup current = group;
+        if (hasWriteFailed && current != null) {
+            try {
+                writeGroup(new StoredGroup(current, voter == null ? initialLog : voter.findLog()));
+            } catch (IOException e) {
+                LOGGER.debug("The catalog still cannot be stored", e);
+            }
         }
     }
 
@@ -458,6 +498,7 @@ public final class CatalogNode {
                 voter == null || self.rack().isEmpty()
                         ? 0
                         : voter.getLastVersion().generation(),
-                writeNanos);
+                writeNanos,
+                isUnwritable(self.id()));
     }
 }

@@ -8,6 +8,7 @@ package dev.zaffre.catalog;
  * @param isGroupContested see {@link BranchTracker#isGroupContested}
  * @param storedGeneration the newest in the durable log of a voter that names its rack
  * @param writeNanos how long the sender's recent writes of its log took
+ * @param isUnwritable whether the sender's disk is full or has failed
  */
 record NodeStatus(
         long fingerprint,
@@ -15,4 +16,5 @@ record NodeStatus(
         boolean isGroupContested,
         long committedGeneration,
         long storedGeneration,
-        long writeNanos) {}
+        long writeNanos,
+        boolean isUnwritable) {}

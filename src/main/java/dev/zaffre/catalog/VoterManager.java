@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** On one coordinator, changes the voters when a node joins, restarts, is drained or stays absent. */
+/** On one coordinator, changes the voters when a node joins, restarts, is drained, stays absent or cannot write. */
 final class VoterManager {
     private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(10);
     private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(1);
@@ -51,6 +51,7 @@ final class VoterManager {
         startTimesByVoterId.keySet().retainAll(group.listVoterIds());
         List<Member> candidates = new ArrayList<>(listCandidates());
         Set<String> lostIds = new HashSet<>();
+        candidates.stream().map(Member::id).filter(node::isUnwritable).forEach(lostIds::add);
         for (Member voter : group.voters()) {
             Duration tenure =
                     peers.getTime().minus(startTimesByVoterId.computeIfAbsent(voter.id(), _ -> peers.getTime()));

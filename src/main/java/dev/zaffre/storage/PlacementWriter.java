@@ -211,8 +211,13 @@ final class PlacementWriter {
             Set<String> drainedIds = updateDrainedIds.apply(base.getState().drainedWorkerIds());
             Collection<Manifest> manifests = workerCalls.repeatAfterWorkerLoss(
                     drainedIds,
-                    workers -> copyMovedFiles(
-                            base, createPlacement.apply(Holdings.createRing(workers)), workers, completedCopies));
+                    workers -> WorkerCalls.repeatWithoutFailingWorkers(
+                            workers,
+                            targets -> copyMovedFiles(
+                                    base,
+                                    createPlacement.apply(Holdings.createRing(targets)),
+                                    targets,
+                                    completedCopies)));
             boolean isUnchanged =
                     manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
             if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {

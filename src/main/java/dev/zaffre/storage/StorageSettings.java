@@ -23,6 +23,11 @@ public final class StorageSettings {
             "");
     public static final Setting<Duration> RESTORE_DELAY = Setting.ofDuration(
             "storage.restore_delay", "How long a worker is absent before other workers copy its files.", "1m");
+    public static final Setting<Duration> DISK_TIMEOUT = Setting.ofDuration(
+            "storage.disk_timeout",
+            "How long a worker's disk may return errors, or complete no read, before the worker counts as lost. A write may take twice as long.",
+            "10s");
+
     public static final Setting<Long> REPAIR_RATE = Setting.ofSize(
             "storage.repair_rate",
             "The most bytes a second that a serving worker copies to restore lost replicas. Default: 8MB for each core.",
@@ -51,6 +56,7 @@ public final class StorageSettings {
             COLUMN_CACHE,
             WRITER,
             RESTORE_DELAY,
+            DISK_TIMEOUT,
             REPAIR_RATE,
             REPORT_INTERVAL,
             RECOVERY_TIMEOUT,

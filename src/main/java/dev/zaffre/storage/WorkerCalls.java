@@ -57,7 +57,9 @@ final class WorkerCalls {
     /** Returns the connected workers that may be assigned files. */
     List<Worker> listEligibleWorkers(Set<String> drainedWorkerIds) {
         return holdings.listWorkers().stream()
-                .filter(worker -> worker.connection().isOpen() && !drainedWorkerIds.contains(worker.id()))
+                .filter(worker -> worker.connection().isOpen()
+                        && !drainedWorkerIds.contains(worker.id())
+                        && !worker.report().hasDiskFailed())
                 .toList();
     }
 
@@ -82,21 +84,25 @@ final class WorkerCalls {
      */
     List<Manifest.Entry> storeReplicas(
             List<Manifest.Entry> entries, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
-        int replicaCount = entries.stream()
-                .mapToInt(entry -> entry.workerIds().size())
-                .max()
-                .orElse(0);
+        return repeatWithoutFailingWorkers(workers, targets -> storeOnAll(entries, targets, listSources));
+    }
+
+    /** Runs a step on {@code workers}, and again without each one whose call fails, until the step refuses the remaining ones. */
+    static <T> T repeatWithoutFailingWorkers(List<Worker> workers, Function<List<Worker>, T> runOnTargets) {
         List<Worker> targets = new ArrayList<>(workers);
+        WorkerCallException lastFailure = null;
         while (true) {
             try {
-                return storeOnAll(entries, targets, listSources);
+                return runOnTargets.apply(targets);
             } catch (WorkerCallException e) {
-                if (targets.size() <= Math.max(replicaCount, workers.size() - MAX_REPETITION_COUNT)
-                        || isAnyLost(workers)) {
+                if (targets.size() <= Math.max(1, workers.size() - MAX_REPETITION_COUNT) || isAnyLost(workers)) {
                     throw e;
                 }
-                LOGGER.warn("A change continues without a worker that cannot store its files: {}", e.getMessage());
+                LOGGER.warn("A worker cannot store the files of a change: {}", e.getMessage());
                 targets.removeIf(worker -> worker.id().equals(e.workerId));
+                lastFailure = e;
+            } catch (ZaffreException e) {
+                throw lastFailure == null ? e : lastFailure;
             }
         }
     }
@@ -201,7 +207,10 @@ final class WorkerCalls {
             List<Worker> workers, RequestType<H, R> type, Function<Worker, H> createRequest, Duration timeout) {
         long startNanos = System.nanoTime();
         List<CompletableFuture<R>> calls = workers.stream()
-                .map(worker -> worker.connection().call(type, createRequest.apply(worker), timeout))
+                .map(worker -> worker.report().hasDiskFailed()
+                        ? CompletableFuture.<R>failedFuture(
+                                new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "its disk has failed"))
+                        : worker.connection().call(type, createRequest.apply(worker), timeout))
                 .toList();
         calls.forEach(call -> call.handle((_, _) -> Empty.INSTANCE).join());
         long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);

@@ -12,6 +12,7 @@ import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.DiskMonitor;
 import dev.zaffre.storage.replica.FileTransfer;
 import dev.zaffre.storage.replica.Reconciler;
 import dev.zaffre.storage.replica.StorageMessages;
@@ -39,6 +40,7 @@ public final class WorkerStorage implements AutoCloseable {
     private final CompletableFuture<Empty> drained = new CompletableFuture<>();
     private final Path nodeDirectory;
     private final NodeCatalog catalog;
+    private final DiskMonitor disk;
     private final Reconciler reconciler;
     private final FileRewriter rewriter;
     private final ScanResources scanResources;
@@ -50,11 +52,13 @@ public final class WorkerStorage implements AutoCloseable {
         StorageDirectory directory = new StorageDirectory(nodeDirectory);
         try {
             catalog = NodeCatalog.start(options, new BlockingHandlers(transport, executor), directory, false);
+            disk = new DiskMonitor(directory, configuration.get(StorageSettings.DISK_TIMEOUT));
             reconciler = new Reconciler(
                     transport,
                     catalog.service().getNode(),
                     catalog.blobs(),
                     directory,
+                    disk,
                     configuration.get(StorageSettings.RECOVERY_TIMEOUT),
                     configuration.get(StorageSettings.REPAIR_RATE));
         } catch (IOException e) {
@@ -106,6 +110,10 @@ public final class WorkerStorage implements AutoCloseable {
         return Lists.transform(splits, this::resolveSplit);
     }
 
+    public boolean hasDiskFailed() {
+        return disk.hasFailed();
+    }
+
     public ScanResources getScanResources() {
         return scanResources;
     }
@@ -121,6 +129,7 @@ public final class WorkerStorage implements AutoCloseable {
 
     @Override
     public void close() {
+        disk.close();
         catalog.service().close();
         executor.shutdownNow();
         scanResources.close();

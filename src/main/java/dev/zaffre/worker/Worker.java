@@ -85,6 +85,7 @@ public final class Worker implements Node {
                 () -> jitWarmUp.isDone()
                         && !shutdown.isStopping()
                         && storage.whenCaughtUp().isDone()
+                        && !storage.hasDiskFailed()
                         && links.stream().anyMatch(CoordinatorLink::isJoined));
         services.images().loadActiveImages(options.coordinators()).join();
         links.forEach(CoordinatorLink::start);

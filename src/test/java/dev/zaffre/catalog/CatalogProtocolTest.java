@@ -179,6 +179,34 @@ class CatalogProtocolTest {
         assertThat(history.tryAppend(getCoordinator(0), COMMIT_LIMIT)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void votersThatCannotWriteAreReplacedAndMayVoteAfterTheirDisksRecover(boolean isFoundByCommit) {
+        startCluster(1, 6, 0);
+        CatalogNode node = getCoordinator(0).getNode();
+        List<Machine> voters =
+                node.listVoterIds().stream().map(cluster::getMachine).toList();
+        List<Machine> fullMachines = voters.subList(1, 3);
+        List<String> fullIds = node.listVoterIds().subList(1, 3);
+
+        fullMachines.forEach(machine -> machine.isDiskFull = true);
+        if (isFoundByCommit) {
+            assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
+        } else {
+            fullMachines.forEach(machine -> machine.getNode().setUnusableDiskCondition(() -> machine.isDiskFull));
+        }
+        history.runFor(RESUMPTION_LIMIT);
+
+        assertThat(node.listVoterIds()).hasSize(5).doesNotContainAnyElementsOf(fullIds);
+
+        fullMachines.forEach(machine -> machine.isDiskFull = false);
+        voters.subList(3, 5).forEach(Machine::kill);
+        history.runFor(RESUMPTION_LIMIT.multipliedBy(2));
+
+        assertThat(node.listVoterIds()).containsAll(fullIds);
+        assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
+    }
+
     @Test
     void aCoordinatorThatCannotReachTheLeaderKeepsItsLeaseThroughAFollower() {
         startCluster(2, 3, 0);

@@ -130,8 +130,8 @@ class NodeIdentityTest {
     }
 
     private static void sendEmptyReport(Transport worker, NodeAddress coordinator) {
-        StorageMessages.Report report =
-                new StorageMessages.Report(worker.getAddress(), "", null, Set.of(), Set.of(), Set.of(), Set.of());
+        StorageMessages.Report report = new StorageMessages.Report(
+                worker.getAddress(), "", null, Set.of(), Set.of(), Set.of(), Set.of(), false, null);
         worker.connect(coordinator)
                 .call(StorageMessages.REPORT, report, Duration.ofSeconds(30))
                 .join();

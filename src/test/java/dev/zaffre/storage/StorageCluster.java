@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
@@ -143,13 +144,35 @@ final class StorageCluster implements AutoCloseable {
                                     Set.of(),
                                     Map.of()));
         }
+        return joinWithoutFiles(transport, Long.MAX_VALUE);
+    }
+
+    /** Connects a worker without files, which has no space for any. The caller closes it. */
+    Transport startFullWorker(String id) {
+        Transport transport = new Transport(createOptions(id), new Metrics());
+        transport.registerSyncHandler(StorageMessages.COPY_FILES, (_, _) -> {
+            throw new ZaffreException(ErrorCode.DISK_FULL, "No space left on device");
+        });
+        transport.registerHandler(StorageMessages.RECONCILE, (_, _, _) -> {});
+        return joinWithoutFiles(transport, 0);
+    }
+
+    private Transport joinWithoutFiles(Transport transport, long availableBytes) {
         transport.start();
         transport
                 .connect(coordinators.get(WRITER).transport().getAddress())
                 .call(
                         StorageMessages.REPORT,
                         new StorageMessages.Report(
-                                transport.getAddress(), "", null, Set.of(), Set.of(), Set.of(), Set.of()),
+                                transport.getAddress(),
+                                "",
+                                null,
+                                Set.of(),
+                                Set.of(),
+                                Set.of(),
+                                Set.of(),
+                                false,
+                                availableBytes),
                         Duration.ofSeconds(30))
                 .join();
         return transport;

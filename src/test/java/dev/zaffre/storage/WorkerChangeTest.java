@@ -18,6 +18,7 @@ import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -168,6 +169,22 @@ class WorkerChangeTest {
         }
 
         assertThat(cluster.listFiles("worker-1", ".parquet")).hasSize(FILE_COUNT);
+    }
+
+    @Test
+    void aFullWorkerBlocksNeitherTheRepairNorTheDrainOfAnother() {
+        cluster.setSetting("storage.restore_delay", "1s");
+        startCluster(3, 2);
+
+        try (Transport _ = cluster.startFullWorker("worker-3")) {
+            cluster.stopNode("worker-0");
+            waitUntil(
+                    "the workers with space hold every file",
+                    () -> Stream.of("worker-1", "worker-2")
+                            .allMatch(id -> cluster.listFiles(id, ".parquet").size() == FILE_COUNT));
+
+            assertThat(drainWorker("worker-0").isConnected()).isFalse();
+        }
     }
 
     @Test

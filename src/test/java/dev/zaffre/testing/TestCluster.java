@@ -55,14 +55,16 @@ public final class TestCluster extends EmbeddedCluster {
         waitUntilHealthy(nodeId);
     }
 
+    public boolean isHealthy(String nodeId) {
+        try {
+            return !NodeEndpoints.fetchText(getNode(nodeId).getHttpUrl() + "/health")
+                    .isEmpty();
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+    }
+
     private void waitUntilHealthy(String nodeId) {
-        Polling.waitUntil(nodeId + " is healthy", () -> {
-            try {
-                return !NodeEndpoints.fetchText(getNode(nodeId).getHttpUrl() + "/health")
-                        .isEmpty();
-            } catch (UncheckedIOException _) {
-                return false;
-            }
-        });
+        Polling.waitUntil(nodeId + " is healthy", () -> isHealthy(nodeId));
     }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -85,7 +86,11 @@ public final class CopySets {
      * than that of a remaining copy, then {@code holderIds}, and uses rendezvous hashing so that coordinators agree.
      */
     public List<String> selectSubstitutes(
-            Manifest.Entry entry, int replicaCount, Set<String> lostIds, List<String> holderIds) {
+            Manifest.Entry entry,
+            int replicaCount,
+            Set<String> lostIds,
+            List<String> holderIds,
+            Predicate<String> canHold) {
         List<String> assignedIds = entry.workerIds();
         Optional<String> source = Stream.concat(assignedIds.stream(), holderIds.stream())
                 .filter(this::containsWorker)
@@ -97,7 +102,7 @@ public final class CopySets {
                 assignedIds.stream().filter(id -> !lostIds.contains(id)).count();
         return Stream.concat(holderIds.stream(), listCopySet(source.get(), replicaCount).stream())
                 .distinct()
-                .filter(id -> containsWorker(id) && !assignedIds.contains(id))
+                .filter(id -> containsWorker(id) && !assignedIds.contains(id) && canHold.test(id))
                 .sorted(Comparator.comparing((String id) -> !id.equals(source.get()) && shareRack(id, source.get()))
                         .thenComparing(id -> !holderIds.contains(id))
                         .thenComparingLong(id -> Hashing.combine(entry.fileId(), id.hashCode())))

@@ -14,9 +14,13 @@ public final class DiskReserve {
 
     private DiskReserve() {}
 
+    static long computeReservedBytes(Path path) {
+        return Math.min(MAX_RESERVED_BYTES, path.toFile().getTotalSpace() / DISK_SIZE_DIVISOR);
+    }
+
     /** Throws if {@code byteCount} more bytes on the disk of the existing {@code path} would use the reserve. */
     public static void requireSpace(Path path, long byteCount) throws IOException {
-        long reservedBytes = Math.min(MAX_RESERVED_BYTES, path.toFile().getTotalSpace() / DISK_SIZE_DIVISOR);
+        long reservedBytes = computeReservedBytes(path);
         long freeBytes = path.toFile().getUsableSpace();
         if (freeBytes - byteCount < reservedBytes) {
             throw new IOException(

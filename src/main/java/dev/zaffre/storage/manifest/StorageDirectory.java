@@ -1,6 +1,7 @@
 package dev.zaffre.storage.manifest;
 
 import com.google.common.io.MoreFiles;
+import dev.zaffre.common.DiskOperations;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.PrivateDirectories;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +72,20 @@ public final class StorageDirectory {
 
     public static String getIndexName(long fileId) {
         return HexFormat.of().toHexDigits(fileId) + ".index";
+    }
+
+    public Path getRoot() {
+        return root;
+    }
+
+    /** Returns the free space outside the {@link DiskReserve}. */
+    public long getAvailableBytes() {
+        return Math.max(0, getFreeBytes() - DiskReserve.computeReservedBytes(root));
+    }
+
+    /** Makes a durable write that needs no free space. */
+    public void syncModificationTime() throws IOException {
+        syncDirectory(Files.setLastModifiedTime(root, FileTime.from(Instant.now())));
     }
 
     public Path resolve(String name) {
@@ -216,7 +233,7 @@ public final class StorageDirectory {
 
     byte @Nullable [] readBytes(String name) {
         try {
-            return Files.readAllBytes(resolve(name));
+            return DiskOperations.READS.trackCall(resolve(name), () -> Files.readAllBytes(resolve(name)));
         } catch (NoSuchFileException e) {
             return evictedFiles.get(name);
         } catch (IOException e) {
@@ -255,5 +272,6 @@ public final class StorageDirectory {
         try (FileChannel channel = FileChannel.open(directory)) {
             channel.force(true);
         }
+        DiskOperations.SYNCS.recordProgress();
     }
 }

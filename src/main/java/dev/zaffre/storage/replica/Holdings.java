@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.manifest.CopySets;
+import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.replica.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
 import java.time.Duration;
@@ -27,6 +28,15 @@ public final class Holdings {
     public record Worker(String id, Connection connection, Report report, Set<Long> heldFileIds) {
         public String rack() {
             return report.rack();
+        }
+
+        /** Returns whether the worker holds the file of {@code entry} on a working disk, or has space for it and its index. */
+        boolean canHold(Manifest.Entry entry) {
+            Long availableBytes = report.availableBytes();
+            return !report.hasDiskFailed()
+                    && (availableBytes == null
+                            || availableBytes > entry.size() + entry.size() / 8
+                            || heldFileIds.contains(entry.fileId()));
         }
     }
 
@@ -114,10 +124,18 @@ public final class Holdings {
         return lastAdditionNanos;
     }
 
-    /** Applies a worker's next report. Its holdings end when {@code connection} closes. */
+    /**
+     * Applies a worker's next report. Its holdings end when {@code connection} closes. A worker whose disk has failed is refused
+     * unless a file depends on it.
+     */
     public Worker addReport(Connection connection, Report report) {
         String workerId = connection.getPeer().nodeId();
         boolean isFirstReport = !fileIdsByConnection.containsKey(connection);
+        if (report.hasDiskFailed()
+                && !includesLastCopy(workerId, fileIdsByConnection.getOrDefault(connection, report.addedFileIds()))) {
+            connection.close("the disk of the worker has failed");
+            throw connection.createCloseException();
+        }
         Set<Long> fileIds = fileIdsByConnection.computeIfAbsent(connection, _ -> ConcurrentHashMap.newKeySet());
         Worker worker = new Worker(workerId, connection, report, fileIds);
         putWorker(worker);
@@ -127,10 +145,20 @@ public final class Holdings {
         return worker;
     }
 
-    /** Returns whether the worker has been absent for longer than {@code delay}. */
+    /** Returns whether the worker has been absent for longer than {@code delay}, or has a last copy on a failed disk. */
     synchronized boolean isLost(String workerId, Duration delay) {
-        return !workers.containsKey(workerId)
-                && System.nanoTime() - removalNanosByWorkerId.getOrDefault(workerId, startNanos) > delay.toNanos();
+        Worker worker = workers.get(workerId);
+        return worker != null
+                ? worker.report().hasDiskFailed()
+                : System.nanoTime() - removalNanosByWorkerId.getOrDefault(workerId, startNanos) > delay.toNanos();
+    }
+
+    private synchronized boolean includesLastCopy(String workerId, Set<Long> fileIds) {
+        return fileIds.stream()
+                .filter(isReferenced::test)
+                .anyMatch(fileId -> listHolders(fileId).stream()
+                        .allMatch(holder ->
+                                holder.id().equals(workerId) || holder.report().hasDiskFailed()));
     }
 
     private synchronized void putWorker(Worker worker) {

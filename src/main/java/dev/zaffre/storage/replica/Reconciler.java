@@ -1,7 +1,9 @@
 package dev.zaffre.storage.replica;
 
 import dev.zaffre.catalog.CatalogNode;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.GarbageCollector;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.StorageMessages.FileCopy;
@@ -47,6 +49,9 @@ public final class Reconciler {
     private static final int COPY_RETRY_COUNT = 4;
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(500);
 
+    /** A worker with a failed disk is usually refused, and each attempt to join lists all of its files. */
+    private static final Executor DELAYED_JOINS = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+
     private interface Step {
         void run() throws IOException;
     }
@@ -57,6 +62,7 @@ public final class Reconciler {
     private final BlobStore blobs;
     private final GarbageCollector<Long> collector;
     private final FileStore files;
+    private final DiskMonitor disk;
     private final Reporter reporter = new Reporter(() -> getFiles().listHeldFileIds(), this::createReport);
     private final Semaphore roundRequests = new Semaphore(0);
     private final CompletableFuture<Boolean> verified = new CompletableFuture<>();
@@ -74,12 +80,14 @@ public final class Reconciler {
             CatalogNode catalog,
             BlobStore blobs,
             StorageDirectory directory,
+            DiskMonitor disk,
             Duration recoveryTimeout,
             long repairRate)
             throws IOException {
         this.transport = transport;
         this.catalog = catalog;
         this.blobs = blobs;
+        this.disk = disk;
         this.recoveryTimeout = recoveryTimeout;
         this.repairRate = repairRate;
         collector = GarbageCollector.ofDataFiles(directory);
@@ -92,6 +100,9 @@ public final class Reconciler {
     /** Starts the verification of every copy and the rounds. Interrupting the executor's threads stops them. */
     @SuppressWarnings("FutureReturnValueIgnored") // The stages cannot fail.
     public void start(Executor executor, Duration roundInterval, Duration verificationTimeout) {
+        // That ends the queries and the steps of changes that wait for this disk.
+        disk.start(() -> reporter.closeConnections("the disk of this worker has failed"));
+        catalog.setUnusableDiskCondition(() -> disk.hasFailed() || disk.getAvailableBytes() == 0);
         verified.completeOnTimeout(false, verificationTimeout.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(this::requestRound);
         executor.execute(() -> {
@@ -111,7 +122,10 @@ public final class Reconciler {
     }
 
     public CompletableFuture<?> addCoordinator(Connection coordinator) {
-        return reporter.addCoordinator(coordinator).thenRun(this::requestRound);
+        if (!disk.hasFailed()) {
+            return sendFirstReport(coordinator);
+        }
+        return CompletableFuture.completedFuture(coordinator).thenComposeAsync(this::sendFirstReport, DELAYED_JOINS);
     }
 
     public void requestRound() {
@@ -162,6 +176,14 @@ public final class Reconciler {
         return queryCount;
     }
 
+    private CompletableFuture<Void> sendFirstReport(Connection coordinator) {
+        if (disk.getState() == DiskMonitor.State.READS_STALLED) {
+            return CompletableFuture.failedFuture(
+                    new ZaffreException(ErrorCode.WORKER_LOST, "the disk of this worker has stalled"));
+        }
+        return reporter.addCoordinator(coordinator).thenRun(this::requestRound);
+    }
+
     private Report createReport(Set<Long> addedFileIds, Set<Long> removedFileIds) {
 
         return new Report(
@@ -171,7 +193,9 @@ public final class Reconciler {
                 blobs.listBlobIds(),
                 addedFileIds,
                 removedFileIds,
-                files.listDamagedFileIds());
+                files.listDamagedFileIds(),
+                disk.hasFailed(),
+                disk.getAvailableBytes());
     }
 
     private void runRounds(Duration roundInterval) {

@@ -85,9 +85,14 @@ public final class ReplicaPlan {
         return entry.equals(findEntry(entry.fileId()));
     }
 
+    private boolean canHold(String workerId, Manifest.Entry entry) {
+        Holdings.Worker worker = holdings.findWorker(workerId);
+        return worker != null && worker.canHold(entry);
+    }
+
     private void addSubstitutes(Manifest.Entry entry, int replicaCount, Set<String> lostIds) {
         long fileId = entry.fileId();
-        ring.selectSubstitutes(entry, replicaCount, lostIds, holdings.getHolders(fileId))
+        ring.selectSubstitutes(entry, replicaCount, lostIds, holdings.getHolders(fileId), id -> canHold(id, entry))
                 .forEach(workerId -> substitutedFileIdsByWorkerId
                         .computeIfAbsent(workerId, _ -> new LinkedHashSet<>())
                         .add(fileId));

@@ -64,6 +64,10 @@ final class Reporter {
         return responses;
     }
 
+    void closeConnections(String reason) {
+        reportedFileIdsByCoordinator.keySet().forEach(coordinator -> coordinator.close(reason));
+    }
+
     private void addRecentCoordinator(Connection coordinator) {
         String nodeId = coordinator.getPeer().nodeId();
         recentCoordinators.put(nodeId, coordinator);

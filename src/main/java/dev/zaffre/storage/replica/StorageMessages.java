@@ -9,6 +9,7 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class StorageMessages {
      * @param clusterId absent until the worker has joined a cluster that has had a change
      * @param addedFileIds the files that it holds and did not at its previous report on this connection
      * @param damagedFileIds files that occupy its disk but that it does not serve
+     * @param availableBytes the space for further copies; absent from a worker of an earlier release
      */
     public record Report(
             NodeAddress address,
@@ -53,7 +55,9 @@ public final class StorageMessages {
             Set<String> blobIds,
             Set<Long> addedFileIds,
             Set<Long> removedFileIds,
-            Set<Long> damagedFileIds) {}
+            Set<Long> damagedFileIds,
+            @Ignorable boolean hasDiskFailed,
+            @Ignorable @Nullable Long availableBytes) {}
 
     /**
      * One coordinator's view.

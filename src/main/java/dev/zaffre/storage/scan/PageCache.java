@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.zaffre.common.DiskOperations;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.CLibrary;
 import dev.zaffre.memory.MemoryContext;
@@ -74,7 +75,7 @@ final class PageCache {
         Integer descriptor = descriptors.get(path);
         if (descriptor == null) {
             try (Arena arena = Arena.ofConfined()) {
-                descriptor = openFile(arena.allocateFrom(path.toString()));
+                descriptor = DiskOperations.READS.trackCall(path, () -> openFile(arena.allocateFrom(path.toString())));
             }
             if (descriptor < 0) {
                 throw new IOException("cannot open " + path);

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.segment;
 
+import dev.zaffre.common.DiskOperations;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.memory.Buffer;
 import java.io.IOException;
@@ -17,8 +18,12 @@ public interface ByteSource {
 
     /** Opens the file at {@code path} for one {@code reader}, which waits for the disk. */
     static <T> T readFile(Path path, Reader<T> reader) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            return reader.readFrom((offset, target) -> FileChannels.readFully(channel, offset, target.asByteBuffer()));
+        try (FileChannel channel = DiskOperations.READS.trackCall(path, () -> FileChannel.open(path))) {
+            return reader.readFrom((offset, target) -> DiskOperations.READS.trackCall(path, () -> {
+                FileChannels.readFully(channel, offset, target.asByteBuffer());
+                DiskOperations.READS.recordProgress();
+                return target;
+            }));
         }
     }
 

@@ -77,7 +77,8 @@ class CopySetsTest {
             List<String> holderIds = new ArrayList<>(workerIds);
             holderIds.remove("worker-0");
             Manifest.Entry entry = new Manifest.Entry(workerIds.hashCode(), "t/a", 0, workerIds, List.of(), Map.of());
-            holderIds.addAll(remainingRing.selectSubstitutes(entry, replicaCount, Set.of("worker-0"), holderIds));
+            holderIds.addAll(
+                    remainingRing.selectSubstitutes(entry, replicaCount, Set.of("worker-0"), holderIds, _ -> true));
             assertSpansRacks(holderIds, remainingRacks, replicaCount);
         }
         for (List<String> workerIds : placeFiles(CopySets.withoutRacks(racks.keySet()), 50, replicaCount)) {

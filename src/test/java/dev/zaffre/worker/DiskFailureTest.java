@@ -1,0 +1,117 @@
+package dev.zaffre.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.Polling;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DiskFailureTest {
+    private static final int FILE_COUNT = 6;
+    private static final String SQL = "SELECT count(*) FROM t WHERE x > (SELECT avg(x % 1000) FROM t)";
+
+    @TempDir
+    Path root;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void startCluster() {
+        for (int index = 0; index < FILE_COUNT; index++) {
+            DuckDb.writeParquet(
+                    root.resolve("data/t/" + index + ".parquet"),
+                    "SELECT range * 6 + " + index + " AS x FROM range(100)");
+        }
+        cluster = TestCluster.start(
+                root.resolve("data"),
+                root.resolve("state"),
+                3,
+                List.of(),
+                Map.of(
+                        "storage.disk_timeout",
+                        "2s",
+                        "storage.restore_delay",
+                        "1s",
+                        "storage.report_interval",
+                        "200ms"));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    /** Each access through a symbolic link to itself fails. */
+    @Test
+    void filesOfAFailingDiskAreCopiedAndItsWorkerReturns() throws IOException {
+        Path tables = cluster.getDirectory("worker-0").resolve("tables");
+        Path moved = Files.move(tables, root.resolve("moved"));
+        Path link = Files.createSymbolicLink(root.resolve("link"), tables);
+        Files.move(link, tables, StandardCopyOption.REPLACE_EXISTING);
+
+        Polling.waitUntil(
+                "the other workers hold every file",
+                () -> listCopies("worker-1").size() + listCopies("worker-2").size() == 2 * FILE_COUNT);
+        assertThat(isHealthy()).isFalse();
+
+        Files.move(Files.createSymbolicLink(link, moved), tables, StandardCopyOption.ATOMIC_MOVE);
+        Polling.waitUntil("worker-0 has returned", this::isHealthy);
+    }
+
+    /** Opening a FIFO blocks until it has a writer. */
+    @Test
+    void replicasTakeTheWorkOfAStalledDiskAndItsWorkerReturns() throws IOException, InterruptedException {
+        Path fifo = root.resolve("fifo");
+        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                .isZero();
+        List<Path> copies = listCopies("worker-0");
+        for (Path copy : copies) {
+            Files.move(copy, root.resolve(copy.getFileName()));
+            Files.createSymbolicLink(copy, fifo);
+        }
+
+        try (ZaffreClient client = cluster.createClient()) {
+            assertThat(QueryRows.fetchCount(client, SQL)).isEqualTo(300);
+            Polling.waitUntil("worker-0 is unhealthy", () -> !isHealthy());
+        } finally {
+            for (Path copy : copies) {
+                Files.move(root.resolve(copy.getFileName()), copy, StandardCopyOption.ATOMIC_MOVE);
+            }
+            FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE)
+                    .close();
+        }
+        Polling.waitUntil("worker-0 has returned", this::isHealthy);
+    }
+
+    private List<Path> listCopies(String workerId) {
+        try {
+            return MoreFiles.listFiles(cluster.getDirectory(workerId).resolve("tables")).stream()
+                    .filter(path -> path.toString().endsWith(".parquet"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean isHealthy() {
+        return cluster.isHealthy("worker-0");
+    }
+}
