@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -155,7 +154,7 @@ final class SubqueryBinder {
     /**
      * Returns whether any row of {@code lookup} passes {@code filters}, which decides a comparison of NULL with its keys. The
      * table cannot be scanned, so the result is an error unless a value of {@code probeKey} finds such a row. Values
-     * beyond a sample are looked up only if the sample has found none and their table has a NULL.
+     * beyond a sample are looked up only if their table has a NULL, and until the first match.
      */
     private Expression testHasRows(Scan lookup, List<Expression> filters, Expression probeKey) {
         if (filters.isEmpty() && lookup.table().hasExactRowCount()) {
@@ -182,20 +181,18 @@ final class SubqueryBinder {
                 rows,
                 passingRows,
                 List.of(Coercions.compare(ScalarFunction.EQUAL, key, requireNonNull(lookup.findLookupKey()))));
-        Supplier<Relation> sampleMatches = () -> deriveFromCopy(
+        Expression hasMatch = bindExists(deriveFromCopy(
                 source,
                 probeKey,
-                (scan, key) -> selectMatches.apply(context.repeatability.createSample(scan, KEY_SAMPLE_SIZE), key));
-        Expression hasMatch = bindExists(sampleMatches.get());
+                (scan, key) -> selectMatches.apply(context.repeatability.createSample(scan, KEY_SAMPLE_SIZE), key)));
         if (source.table().rowCount() > KEY_SAMPLE_SIZE) {
             Relation nullRows = deriveFromCopy(
                     source, probeKey, (scan, key) -> new Filter(scan, List.of(test(ScalarFunction.IS_NULL, key))));
-            Relation otherMatches = deriveFromCopy(source, probeKey, (scan, key) -> {
-                SubqueryBinder binder = new SubqueryBinder(context, List.of(scan));
-                List<Expression> conditions =
-                        List.of(binder.bindExists(nullRows), not(binder.bindExists(sampleMatches.get())));
-                return selectMatches.apply(new Filter(binder.getInput(0), conditions), key);
-            });
+            Relation firstNullRow = new Sort(nullRows, List.of(), 0, 1);
+            Relation otherMatches = deriveFromCopy(
+                    source,
+                    probeKey,
+                    (scan, key) -> selectMatches.apply(new Join(JoinKind.SEMI, scan, firstNullRow, List.of()), key));
             hasMatch = or(List.of(hasMatch, bindExists(otherMatches)));
         }
         return Scalars.choose(hasMatch, Scalars.TRUE, error);

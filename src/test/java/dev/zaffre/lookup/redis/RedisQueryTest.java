@@ -47,7 +47,7 @@ class RedisQueryTest {
     static void startCluster(@TempDir Path directory) throws IOException {
         DuckDb.writeParquet(
                 directory.resolve("data/sales/0.parquet"),
-                "SELECT nullif(range, 0) AS id, nullif(range, 0)::DOUBLE / 2 AS half FROM range(22000)");
+                "SELECT nullif(range, 0) AS id, nullif(range, 0)::DOUBLE / 2 AS half, range AS position FROM range(22000)");
         server = new RedisServer(directory);
         server.runCommands("HSET p:1 score 7\nHSET p:21999 score 9");
         configurationFile =
@@ -57,7 +57,7 @@ class RedisQueryTest {
                 directory.resolve("state"),
                 2,
                 List.of(),
-                Map.of("lookup.redis_file", configurationFile.toString()));
+                Map.of("lookup.redis_file", configurationFile.toString(), "query.hedging", "off"));
         client = cluster.createClient();
     }
 
@@ -104,6 +104,16 @@ class RedisQueryTest {
             })
     void aResultThatNeedsAScanIsNotGuessed(String from) {
         assertFailure(ErrorCode.UNSUPPORTED, () -> fetchCount(client, "SELECT count(*) FROM " + from));
+    }
+
+    @Test
+    void notInLooksUpOnlyASampleOfATableWithoutNull() throws IOException {
+        String sql = "SELECT count(*) FROM sales s WHERE id = 5 AND s.position NOT IN (SELECT id FROM blocked)";
+        long earlierMissCount = cluster.sumMetric("zaffre_lookup_cache_misses_total");
+
+        assertThat(fetchCount(client, sql)).isEqualTo(1);
+        assertThat(cluster.sumMetric("zaffre_lookup_cache_misses_total") - earlierMissCount)
+                .isLessThan(22_000);
     }
 
     @Test
