@@ -56,15 +56,23 @@ final class JoinGraph {
         add(root);
     }
 
-    /** Returns whether a chain that starts at the leaf at {@code probeIndex} can join each other leaf on a condition. */
-    boolean reachesAllLeaves(int probeIndex) {
-        List<BitSet> remainingLeaves =
-                leaves.stream().map(Relations::findOutputs).collect(Collectors.toCollection(ArrayList::new));
+    /**
+     * Returns whether a chain that starts at the leaf at {@code probeIndex} can join each other of {@code orderedLeaves} on a
+     * condition, which for a lookup table must give its key. A leaf that {@code isSingleRow} needs none.
+     */
+    boolean reachesAllLeaves(List<Relation> orderedLeaves, int probeIndex, Predicate<Relation> isSingleRow) {
+        record Leaf(Relation relation, BitSet ids) {}
+        List<Leaf> remainingLeaves = orderedLeaves.stream()
+                .map(leaf -> new Leaf(leaf, Relations.findOutputs(leaf)))
+                .collect(Collectors.toCollection(ArrayList::new));
         List<BitSet> conjunctColumns =
                 conjuncts.stream().map(Expressions::findColumns).toList();
         BitSet availableIds = new BitSet();
-        for (List<BitSet> joined = List.of(remainingLeaves.remove(probeIndex)); !joined.isEmpty(); ) {
-            joined.forEach(availableIds::or);
+        List<Leaf> joined = Relations.concatenate(
+                List.of(remainingLeaves.remove(probeIndex)),
+                Relations.extract(remainingLeaves, leaf -> isSingleRow.test(leaf.relation())));
+        while (!joined.isEmpty()) {
+            joined.forEach(leaf -> availableIds.or(leaf.ids()));
             for (Step step : steps) {
                 BitSet ids = Relations.unite(availableIds, Relations.findOutputs(step.right()));
                 if (step.conditions().stream().allMatch(condition -> Scalars.readsOnly(condition, ids))) {
@@ -73,9 +81,21 @@ final class JoinGraph {
             }
             BitSet adjacentIds =
                     conjunctColumns.stream().filter(availableIds::intersects).reduce(new BitSet(), Relations::unite);
-            joined = Relations.extract(remainingLeaves, adjacentIds::intersects);
+            joined = Relations.extract(
+                    remainingLeaves,
+                    leaf -> JoinOrderer.isLookup(leaf.relation())
+                            ? suppliesKey(availableIds, leaf.relation())
+                            : adjacentIds.intersects(leaf.ids()));
         }
         return remainingLeaves.isEmpty();
+    }
+
+    private boolean suppliesKey(BitSet availableIds, Relation lookup) {
+        BitSet ids = Relations.unite(availableIds, Relations.findOutputs(lookup));
+        List<Expression> conditions = conjuncts.stream()
+                .filter(conjunct -> Scalars.readsOnly(conjunct, ids))
+                .toList();
+        return JoinKey.findLookupKey(lookup, conditions) != null;
     }
 
     private void add(Relation relation) {

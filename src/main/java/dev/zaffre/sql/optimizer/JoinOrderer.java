@@ -29,6 +29,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -183,18 +184,21 @@ final class JoinOrderer {
         }
     }
 
-    /** Avoids a leaf that is joined only to the right side of an outer join, because its chain would need a cross join. */
+    /** Avoids a leaf that is joined only to the right side of an outer join or to a looked-up column, because its chain would need a cross join. */
     private int chooseProbeIndex(List<Relation> leaves, JoinGraph graph) {
         IntBinaryOperator choosePreferred =
                 (best, next) -> prefersProbe(leaves.get(next), leaves.get(best), graph.conjuncts) ? next : best;
         int preferredIndex =
                 IntStream.range(0, leaves.size()).reduce(choosePreferred).orElseThrow();
-        if (graph.steps.stream().noneMatch(step -> step.kind() == JoinKind.LEFT)
-                || graph.reachesAllLeaves(preferredIndex)) {
+        boolean hasDirectedJoins = graph.steps.stream().anyMatch(step -> step.kind() == JoinKind.LEFT)
+                || leaves.stream().anyMatch(JoinOrderer::isLookup);
+        IntPredicate reachesAllLeaves = index ->
+                graph.reachesAllLeaves(leaves, index, leaf -> !isLookup(leaf) && estimator.estimateRowCount(leaf) <= 1);
+        if (!hasDirectedJoins || reachesAllLeaves.test(preferredIndex)) {
             return preferredIndex;
         }
         return IntStream.range(0, leaves.size())
-                .filter(index -> !isLookup(leaves.get(index)) && graph.reachesAllLeaves(index))
+                .filter(index -> !isLookup(leaves.get(index)) && reachesAllLeaves.test(index))
                 .reduce(choosePreferred)
                 .orElse(preferredIndex);
     }
@@ -324,7 +328,7 @@ final class JoinOrderer {
         };
     }
 
-    private static boolean isLookup(Relation relation) {
+    static boolean isLookup(Relation relation) {
         return relation instanceof Scan scan && scan.table().lookupKey() != null;
     }
 

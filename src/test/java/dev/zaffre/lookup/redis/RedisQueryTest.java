@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -114,6 +115,16 @@ class RedisQueryTest {
         assertThat(fetchCount(client, sql)).isEqualTo(1);
         assertThat(cluster.sumMetric("zaffre_lookup_cache_misses_total") - earlierMissCount)
                 .isLessThan(22_000);
+    }
+
+    @Test
+    void aJoinToALookedUpColumnIsNoCrossJoin() throws IOException {
+        String sql =
+                "SELECT count(*) FROM (VALUES (1), (2), (21999)) d(id) JOIN profile p ON p.id = d.id JOIN sales s ON s.id = p.score";
+
+        assertThat(QueryRows.fetchAll(client, "EXPLAIN " + sql))
+                .noneMatch(line -> line.contains("Join INNER") && line.contains("keys=[]"));
+        assertThat(fetchCount(client, sql)).isEqualTo(2);
     }
 
     @Test
