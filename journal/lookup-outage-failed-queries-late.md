@@ -10,4 +10,5 @@ the first one times out. The slowest of the 400 queries now failed after 21.5 s 
 
 **Cost.** A query no longer outlasts an outage of more than 16.5 s, even if it began shortly before the end.
 
-**Test.** `LookupFaultTest.aLongOutageFailsNewQueriesWithoutATimeoutEachAndEndsWithTheFirstResponse`.
+**Test.** `LookupFaultTest.aLongOutageFailsNewQueriesWithoutATimeoutEachAndEndsWithTheFirstResponse`. Its first version passed without
+the fix: the store still answered version checks, and a hedged attempt ended the call.

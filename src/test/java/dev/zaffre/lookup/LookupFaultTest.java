@@ -286,8 +286,10 @@ class LookupFaultTest {
 
     @Test
     void aLongOutageFailsNewQueriesWithoutATimeoutEachAndEndsWithTheFirstResponse() {
+        store.versionGate = new CompletableFuture<>();
         store.holdRequests();
-        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "1s"));
+        try (LookupFixture fixture =
+                        new LookupFixture(store, Map.of("lookup.timeout", "1s", "lookup.hedge_delay", "1h"));
                 Query first = fixture.startQuery(10)) {
             first.addKeys(createKeys(-10, 0));
             Request unanswered = store.awaitOpenRequests(1).getFirst();
@@ -301,6 +303,7 @@ class LookupFaultTest {
             }
 
             store.requestAction = Request::answer;
+            store.versionGate = CompletableFuture.completedFuture(true);
             unanswered.answer();
             assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
         }

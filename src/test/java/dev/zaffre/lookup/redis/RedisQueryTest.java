@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs SQL on lookup tables in a real server. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -125,6 +126,13 @@ class RedisQueryTest {
         assertThat(QueryRows.fetchAll(client, "EXPLAIN " + sql))
                 .noneMatch(line -> line.contains("Join INNER") && line.contains("keys=[]"));
         assertThat(fetchCount(client, sql)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("Only a scan can show that a Redis table is empty")
+    void nullIsNotInAnEmptyTable() throws IOException {
+        assertThat(fetchCount(client, "SELECT count(*) FROM sales WHERE id NOT IN (SELECT id FROM blocked)"))
+                .isEqualTo(22_000);
     }
 
     @Test
