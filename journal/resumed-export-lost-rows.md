@@ -14,3 +14,7 @@ otherwise the query fails with `INTERNAL_ERROR`.
 
 **Tests.** `SpoolTargetTest.aResumedResultIsExactWhicheverAllocationFails` resumes under 127 memory limits; before the fix it got 10 of 20,000
 rows. `aSpoolWithFewerRowsThanTheLedgerFailsTheQuery` covers the final comparison.
+
+**The same mistake elsewhere.** Retained outputs and `CommitSink` copy a frame before they count it. A temporary patch made one allocation fail in
+30% of all attempts, at a random index up to 600, while `DifferentialTest`, `ExpectedValueTest` and `HedgingTest` ran. All results were exact after
+3,648 failures at 116 places. Failed spill writes and allocations of caches were not injected.
