@@ -139,6 +139,9 @@ final class BuildImageOperator implements Operator {
         if (state != State.CLAIMING) {
             builder.endBuild(request);
         }
+        if (state == State.BUILDING && !request.shared()) {
+            builder.discardSections(request);
+        }
         try {
             table.close();
         } catch (IOException e) {

@@ -1,12 +1,14 @@
 package dev.zaffre.broadcast;
 
 import dev.zaffre.broadcast.cache.SectionCache;
+import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.image.ColumnSection;
 import dev.zaffre.broadcast.image.Image;
 import dev.zaffre.broadcast.image.KeyIndex;
 import dev.zaffre.broadcast.join.ImageHandle;
 import dev.zaffre.common.Futures;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.QueryMemory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,16 +16,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** An image whose sections are references into the worker's cache. */
 final class CachedImage implements ImageHandle {
     private final List<SectionCache.Reference> references = new ArrayList<>();
     private final CompletableFuture<Image> image;
+    private final QueryMemory queryMemory;
+    private final List<SectionId> reservedIds;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    /** Starts to load the index and the columns in {@code columnIndexes}. */
-    CachedImage(SectionCache cache, ImageDescriptor descriptor, BitSet columnIndexes, MemoryPool queryPool) {
+    /** Starts to load the index and the columns in {@code columnIndexes}. Those of a subquery must fit in {@code queryMemory}. */
+    CachedImage(SectionCache cache, ImageDescriptor descriptor, BitSet columnIndexes, QueryMemory queryMemory) {
         SectionDescriptor index = descriptor.index();
+        this.queryMemory = queryMemory;
+        reservedIds = Stream.concat(Stream.of(index), columnIndexes.stream().mapToObj(descriptor.columns()::get))
+                .map(SectionDescriptor::id)
+                .filter(id -> !id.shared())
+                .toList();
+        reservedIds.forEach(id -> queryMemory.reserveSharedBytes(id.getContentKey(), id.size()));
+        MemoryPool queryPool = queryMemory.getContext().getPool();
         references.add(cache.acquire(index.id(), descriptor.getOrigin(index), queryPool));
         Map<Integer, CompletableFuture<Object>> columnViews = new HashMap<>();
         columnIndexes.stream().forEach(columnIndex -> {
@@ -50,6 +62,7 @@ final class CachedImage implements ImageHandle {
     public void close() {
         if (!closed.getAndSet(true)) {
             references.forEach(SectionCache.Reference::close);
+            reservedIds.forEach(id -> queryMemory.releaseSharedBytes(id.getContentKey(), id.size()));
         }
     }
 }

@@ -102,6 +102,11 @@ final class ImageBuilder {
         }
     }
 
+    /** Deletes the sections of a subquery whose coordinator will not learn of them. */
+    void discardSections(BuildRequest request) {
+        cache.endLease(request.imageId());
+    }
+
     /** Returns the requested sections that this worker already holds, by name. */
     Map<String, SectionId> findExistingSections(BuildRequest request) {
         List<SectionId> ids = request.shared() ? cache.listSections(request.imageId()) : List.of();

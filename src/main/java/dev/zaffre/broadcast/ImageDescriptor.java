@@ -1,11 +1,13 @@
 package dev.zaffre.broadcast;
 
 import dev.zaffre.broadcast.cache.SectionOrigin;
+import dev.zaffre.broadcast.image.Image;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.plan.ColumnBounds;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -44,6 +46,15 @@ public record ImageDescriptor(
     public boolean isWideColumn(int columnIndex) {
         return columns.get(columnIndex).id().size()
                 > (long) Long.BYTES * index.id().index().rowCount() + MAX_COLUMN_OVERHEAD;
+    }
+
+    /** Returns whether the values of {@code columnIndexes} are short enough to be gathered for {@code batchSize} rows at once. */
+    public boolean allowsBatchSize(int batchSize, BitSet columnIndexes) {
+        long rowCount = Math.max(1, index.id().index().rowCount());
+        long byteCount = columnIndexes.stream()
+                .mapToLong(columnIndex -> columns.get(columnIndex).id().size())
+                .sum();
+        return Image.limitBatchSize(batchSize, rowCount, byteCount / rowCount) == batchSize;
     }
 
     SectionOrigin getOrigin(SectionDescriptor section) {

@@ -22,7 +22,6 @@ import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.Timers;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorFactory;
-import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
@@ -187,11 +186,10 @@ public final class ImageStore implements AutoCloseable {
     ImageHandle openImage(
             ImageDescriptor descriptor, List<Type> types, BitSet columnIndexes, FragmentContext fragment) {
         throttle.recordQuery();
-        MemoryPool queryPool = fragment.memory().getPool();
         if (descriptor.isInline()) {
-            return inlineImages.acquire(descriptor, types, queryPool);
+            return inlineImages.acquire(descriptor, types, fragment.memory().getPool());
         }
-        return new CachedImage(sections, descriptor, columnIndexes, queryPool);
+        return new CachedImage(sections, descriptor, columnIndexes, fragment.queryMemory());
     }
 
     private static ThreadFactory createThreadFactory(String namePrefix) {

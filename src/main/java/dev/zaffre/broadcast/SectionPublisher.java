@@ -192,7 +192,7 @@ final class SectionPublisher implements AutoCloseable {
 
     private void transferFile(SectionId id, SectionFile file) {
         ownedFiles.remove(file);
-        cache.addSection(id, file, memory.getPool());
+        cache.addSection(id, file);
     }
 
     private SectionId createId(

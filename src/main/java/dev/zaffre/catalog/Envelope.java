@@ -1,6 +1,6 @@
 package dev.zaffre.catalog;
 
-import dev.zaffre.transport.codec.Ignorable;
+import dev.zaffre.common.Ignorable;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

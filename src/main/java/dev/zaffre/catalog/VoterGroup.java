@@ -3,7 +3,7 @@ package dev.zaffre.catalog;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.zaffre.columnar.Hashing;
-import dev.zaffre.transport.codec.Ignorable;
+import dev.zaffre.common.Ignorable;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

@@ -9,6 +9,8 @@ package dev.zaffre.common;
  * @param application equal for the queries of a user that differ only in their literals
  * @param interactive whether the attempt may use the reserved interactive share
  * @param interactiveCpuNanos the CPU time on one worker after which the attempt is no longer interactive
+ * @param submissionMicros the wall-clock time of the query's submission, which all its stages and attempts share
+ * @param hasUnrepeatableResult whether a client may read a part of the result that another attempt does not repeat
  */
 public record Workload(
         String user,
@@ -17,12 +19,28 @@ public record Workload(
         long memoryLimit,
         int application,
         boolean interactive,
-        long interactiveCpuNanos) {
+        long interactiveCpuNanos,
+        @Ignorable long submissionMicros,
+        @Ignorable boolean hasUnrepeatableResult) {
     /** Work that belongs to no user. */
-    public static final Workload SYSTEM = new Workload("", "default", 1, Long.MAX_VALUE, 0, true, 150_000_000);
+    public static final Workload SYSTEM =
+            new Workload("", "default", 1, Long.MAX_VALUE, 0, true, 150_000_000, 0, false);
 
     /** The group of work that no query waits for. */
     public static final String BACKGROUND_GROUP = "(background)";
+
+    public Workload withUnrepeatableResult() {
+        return new Workload(
+                user,
+                group,
+                weight,
+                memoryLimit,
+                application,
+                interactive,
+                interactiveCpuNanos,
+                submissionMicros,
+                true);
+    }
 
     public boolean isBackground() {
         return group.equals(BACKGROUND_GROUP);

@@ -2,6 +2,7 @@ package dev.zaffre.dispatch;
 
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Ignorable;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Workload;
 import dev.zaffre.dispatch.layout.BackupSpec;
@@ -17,7 +18,6 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.RequestType;
-import dev.zaffre.transport.codec.Ignorable;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.time.Duration;
 import java.util.List;

@@ -67,6 +67,7 @@ public final class LocalAttempt {
             });
             task.wake();
         }
+        var _ = fragment.queryMemory().whenAborted().thenRun(() -> tasks.forEach(Task::wake));
         var _ = completion.thenRun(() -> outcome.complete(null));
         return outcome;
     }

@@ -15,6 +15,7 @@ import dev.zaffre.execution.TaskScheduler;
 import dev.zaffre.execution.WorkClass;
 import dev.zaffre.memory.MemoryArbiter;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.QueryMemory;
 import dev.zaffre.memory.SpillSpace;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
@@ -89,13 +90,14 @@ public final class TaskHost implements AutoCloseable {
             boolean isTimed) {
         lastStartNanos = System.nanoTime();
         int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
+        QueryMemory memory = arbiter.openQuery(workload, taskCount);
         FragmentContext fragment = new FragmentContext(
                 attemptId,
                 batchSize,
-                arbiter.openQuery(workload, taskCount),
+                memory,
                 new CpuAccount(workload, workClass),
                 ioExecutor,
-                spillSpace.createAccount(workload.user()));
+                spillSpace.createAccount(memory));
         LocalAttempt attempt =
                 new LocalAttempt(fragment, exchanges.openAttempt(attemptId), groups, bindings, scheduler, isTimed);
         attempts.add(attempt);

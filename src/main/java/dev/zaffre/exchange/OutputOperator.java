@@ -7,6 +7,7 @@ import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.rows.ScratchArrays;
+import dev.zaffre.memory.QueryMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,7 @@ public final class OutputOperator implements Operator {
     private final boolean hashesRows;
     private final FrameAssembler assembler;
     private final CpuAccount cpuAccount;
+    private final QueryMemory queryMemory;
     private final int batchSize;
     private int[] partitions = {};
     private int[] partitionedRows = {};
@@ -54,6 +56,7 @@ public final class OutputOperator implements Operator {
         this.sinks = sinks;
         this.hashesRows = hashesRows;
         cpuAccount = context.getFragment().cpuAccount();
+        queryMemory = context.getFragment().queryMemory();
         this.partitioner = partitioner;
         this.coverage = coverage;
         List<Integer> hashKeys = partitioner == null ? List.of() : partitioner.listHashKeys();
@@ -70,6 +73,9 @@ public final class OutputOperator implements Operator {
     @Override
     public void addInput(Batch batch) {
         if (partitioner == null) {
+            if (hashesRows) {
+                queryMemory.markDelivering();
+            }
             if (hashesRows && batch.sourceId() != Batch.NO_SOURCE) {
                 cpuAccount.markStreaming();
             }

@@ -8,10 +8,15 @@ import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * to each user's {@link Workload#memoryLimit}. A query's fair share follows from its {@link QueryGroup}. Thread-safe.
  *
  * <p>No wait is unbounded, so queries cannot deadlock across nodes: {@link #resolveWaits} aborts young paused queries, which
- * then wait on their coordinator, and lets the oldest go on until it finishes or fails at the ceiling.
+ * then wait on their coordinator, and lets the oldest go on until it finishes or fails at the ceiling. A query that is not
+ * restartable takes the memory of others instead, by {@link Preemption}.
  */
 public final class MemoryArbiter {
     /** How often {@link #resolveWaits} must be called. */
@@ -42,6 +48,8 @@ public final class MemoryArbiter {
     private final QueryGroup allUsers = new QueryGroup();
     private final AtomicLong interactiveBytes = new AtomicLong();
     private final AtomicLong tickCount = new AtomicLong();
+    private final Set<QueryMemory> queries = ConcurrentHashMap.newKeySet();
+    private final Object externalReservationLock = new Object();
     private volatile long scarcityEndTick;
 
     /** The future that resumes each paused query, oldest query first. */
@@ -93,6 +101,7 @@ public final class MemoryArbiter {
                 nextSequence++,
                 addedTaskCount,
                 computeMinimumBytes(workload, application, addedTaskCount));
+        queries.add(query);
         application.addQueryCount(1);
         taskCount += addedTaskCount;
         setReservation(query, query.getNeededBytes());
@@ -102,6 +111,7 @@ public final class MemoryArbiter {
     /** Aborts the youngest paused queries until the others have room. Failing that, it lets the oldest grow to the ceiling. */
     public void resolveWaits() {
         tickCount.incrementAndGet();
+        Map<QueryMemory, ZaffreException> abortCauses = new HashMap<>();
         synchronized (this) {
             if (resumptions.isEmpty()) {
                 return;
@@ -113,15 +123,18 @@ public final class MemoryArbiter {
                 if (query.sequence > oldest.sequence
                         && query.isCheapToRestart()
                         && exceedsLimits(PressureThreshold.REJECT, query, -freedBytes)) {
-                    query.abortCause = createBusyException(
-                            exceedsPoolLimit(PressureThreshold.REJECT, query, 0)
-                                    ? describePoolLimit()
-                                    : describeUserLimit(query.workload));
+                    abortCauses.put(
+                            query,
+                            createBusyException(
+                                    exceedsPoolLimit(PressureThreshold.REJECT, query, 0)
+                                            ? describePoolLimit()
+                                            : describeUserLimit(query.workload)));
                     freedBytes += query.getContext().getUsedBytes();
                 }
             }
             oldest.mayExceedPauseThreshold = freedBytes == 0;
         }
+        abortCauses.forEach(QueryMemory::abort);
         resumeQueries();
     }
 
@@ -150,20 +163,38 @@ public final class MemoryArbiter {
 
     /** Returns the fraction of the pool and of the user's limit at which {@code threshold} applies to {@code query}. */
     double getFraction(PressureThreshold threshold, QueryMemory query, long addedBytes) {
-        return getFraction(threshold, query.workload, isWithinShare(query, addedBytes));
+        boolean isWithinShare = isWithinShare(query, addedBytes);
+        return !query.isRestartable() && (isWithinShare || threshold == PressureThreshold.CEILING)
+                ? threshold.interactive
+                : getFraction(threshold, query.workload, isWithinShare);
     }
 
     /** Throws MEMORY_LIMIT_EXCEEDED if {@code query} cannot fit by itself, and BUSY if it cannot fit now. */
     void checkCeiling(QueryMemory query, long addedBytes) {
         Workload workload = query.workload;
         long neededBytes = query.getContext().getUsedBytes() + addedBytes;
-        if (query.exceedsUserLimit(1, addedBytes)) {
+        if (query.exceedsUserLimit(1, addedBytes)
+                && !tryPreempt(
+                        query,
+                        neededBytes,
+                        query.getUserBytes() + addedBytes,
+                        workload.memoryLimit(),
+                        other -> other.user.equals(query.user))) {
             throw createCeilingException(
                     neededBytes, workload.memoryLimit(), query.user.getQueryCount(), describeUserLimit(workload));
         }
         boolean yields = allUsers.getQueryCount() > 1 && query.isCheapToRestart() && !query.mayExceedPauseThreshold;
-        if (exceedsPoolLimit(yields ? PressureThreshold.ABORT : PressureThreshold.CEILING, query, addedBytes)) {
+        if (exceedsPoolLimit(yields ? PressureThreshold.ABORT : PressureThreshold.CEILING, query, addedBytes)
+                && !tryPreempt(query, neededBytes, pool.getUsedBytes() + addedBytes, pool.getLimit(), _ -> true)) {
             throw createCeilingException(neededBytes, pool.getLimit(), allUsers.getQueryCount(), describePoolLimit());
+        }
+    }
+
+    /** The lock keeps large simultaneous reservations from all passing the check. */
+    void reserveExternalBytes(QueryMemory query, long byteCount) {
+        synchronized (externalReservationLock) {
+            checkCeiling(query, byteCount);
+            query.getContext().addExternalBytes(byteCount);
         }
     }
 
@@ -190,10 +221,27 @@ public final class MemoryArbiter {
         synchronized (this) {
             setReservation(query, 0);
             var _ = resumptions.remove(query);
+            queries.remove(query);
             taskCount -= query.taskCount;
             query.application.addQueryCount(-1);
         }
         resumeQueries();
+    }
+
+    /** Returns whether {@code query}, with {@code neededBytes} of {@code totalBytes}, may exceed {@code limit} until others have ended. */
+    private boolean tryPreempt(
+            QueryMemory query, long neededBytes, long totalBytes, long limit, Predicate<QueryMemory> sharesLimit) {
+        return !query.isRestartable()
+                && neededBytes <= limit
+                && Preemption.tryFreeBytes(
+                        query,
+                        totalBytes - limit,
+                        queries.stream()
+                                .filter(sharesLimit)
+                                .map(other -> new Preemption.Holding(
+                                        other, other.getContext().getUsedBytes()))
+                                .toList(),
+                        createBusyException(describePoolLimit()));
     }
 
     private void resumeQueries() {
@@ -203,7 +251,7 @@ public final class MemoryArbiter {
                 var entry = iterator.next();
                 QueryMemory query = entry.getKey();
                 if (query.mayExceedPauseThreshold
-                        || query.abortCause != null
+                        || query.isAborted()
                         || query.getContext().getUsedBytes() <= query.reservedBytes
                         || !exceedsLimits(PressureThreshold.PAUSE, query, 0)) {
                     due.add(entry.getValue());

@@ -28,6 +28,9 @@ public final class MemoryContext implements AutoCloseable {
     /** Absent for memory that belongs to no query, such as a cache's. */
     private final @Nullable QueryMemory query;
 
+    /** Applies if there is neither a parent nor a query. */
+    private final long rootLimit;
+
     private final AtomicLong usedBytes = new AtomicLong();
 
     @GuardedBy("this")
@@ -52,6 +55,11 @@ public final class MemoryContext implements AutoCloseable {
     private boolean closed;
 
     MemoryContext(MemoryPool pool, @Nullable MemoryContext parent, @Nullable QueryMemory query) {
+        this(pool, parent, query, pool.getLimit());
+    }
+
+    MemoryContext(MemoryPool pool, @Nullable MemoryContext parent, @Nullable QueryMemory query, long rootLimit) {
+        this.rootLimit = rootLimit;
         this.pool = pool;
         this.parent = parent;
         this.query = query;
@@ -133,7 +141,7 @@ public final class MemoryContext implements AutoCloseable {
     /** Accounts Java heap that is retained until this context closes. It throws like {@link #allocate}. */
     public synchronized void reserveHeap(long byteCount) {
         checkOpen();
-        OperatorHeap.reserveBytes(byteCount, rootHeapBytes.get() + byteCount);
+        OperatorHeap.reserveBytes(byteCount, rootHeapBytes.get() + byteCount, query == null || query.isRestartable());
         rootHeapBytes.addAndGet(byteCount);
         heapBytes += byteCount;
     }
@@ -205,7 +213,7 @@ public final class MemoryContext implements AutoCloseable {
             query.getArbiter().checkCeiling(query, byteCount);
         } else if (parent != null) {
             parent.checkLimit(byteCount);
-        } else if (usedBytes.get() + byteCount > pool.getLimit()) {
+        } else if (usedBytes.get() + byteCount > rootLimit) {
             throw new ZaffreException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
                     "Cannot allocate %s in addition to %s: %s allows %s"
@@ -213,7 +221,7 @@ public final class MemoryContext implements AutoCloseable {
                                     Units.formatSize(byteCount),
                                     Units.formatSize(usedBytes.get()),
                                     pool.getLimitName(),
-                                    Units.formatSize(pool.getLimit())));
+                                    Units.formatSize(rootLimit)));
         }
     }
 

@@ -58,6 +58,11 @@ public final class MemoryPool {
         return new MemoryContext(this, null, null);
     }
 
+    /** Like {@link #createContext}, for an owner that restores the limit by eviction instead of failing an allocation. */
+    public MemoryContext createUnlimitedContext() {
+        return new MemoryContext(this, null, null, Long.MAX_VALUE);
+    }
+
     public long getLimit() {
         return limit;
     }

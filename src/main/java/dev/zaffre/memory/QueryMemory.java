@@ -1,5 +1,8 @@
 package dev.zaffre.memory;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import java.util.concurrent.CompletableFuture;
@@ -22,15 +25,19 @@ public final class QueryMemory implements AutoCloseable {
     final long sequence;
     final int taskCount;
     final AtomicLong pausedTickCount = new AtomicLong();
-    /** These three are written under the arbiter's lock. */
+    /** These two are written under the arbiter's lock. */
     volatile long reservedBytes;
 
     volatile boolean mayExceedPauseThreshold;
-    volatile @Nullable ZaffreException abortCause;
 
     private final MemoryArbiter arbiter;
     private final MemoryContext context;
     private final long openingTick;
+    private final CompletableFuture<ZaffreException> abortCause = new CompletableFuture<>();
+
+    @GuardedBy("this")
+    private final Multiset<Object> sharedKeys = HashMultiset.create();
+
     private volatile long minimumBytes;
     private volatile boolean mayHaveDeliveredRows;
 
@@ -59,9 +66,8 @@ public final class QueryMemory implements AutoCloseable {
 
     /** Returns the future to wait for if the query has grown while memory is short. A task calls it before each step. It throws BUSY if the arbiter has aborted the query. */
     public @Nullable CompletableFuture<?> getBlocker() {
-        ZaffreException cause = abortCause;
-        if (cause != null) {
-            throw cause;
+        if (isAborted()) {
+            throw abortCause.join();
         }
         long surplusBytes = reservedBytes - Math.max(minimumBytes, context.getUsedBytes());
         return surplusBytes >= 0 && surplusBytes <= 2 * RESERVATION_MARGIN ? null : arbiter.updateReservation(this);
@@ -85,11 +91,51 @@ public final class QueryMemory implements AutoCloseable {
         mayHaveDeliveredRows = true;
     }
 
+    /** Records that a task emits result rows. */
+    public void markDelivering() {
+        if (workload.hasUnrepeatableResult()) {
+            markEmitting();
+        }
+    }
+
+    /** Accounts memory that is allocated elsewhere, once for all callers with an equal {@code key}. It throws like an allocation. */
+    public synchronized void reserveSharedBytes(Object key, long byteCount) {
+        if (!sharedKeys.contains(key)) {
+            arbiter.reserveExternalBytes(this, byteCount);
+        }
+        sharedKeys.add(key);
+    }
+
+    /** Undoes one {@link #reserveSharedBytes}; {@link #close} undoes all. */
+    public synchronized void releaseSharedBytes(Object key, long byteCount) {
+        if (sharedKeys.remove(key, 1) == 1) {
+            context.addExternalBytes(-byteCount);
+        }
+    }
+
+    /** Returns a future that completes when {@link #getBlocker} begins to throw. */
+    public CompletableFuture<?> whenAborted() {
+        return abortCause;
+    }
+
     /** Frees the memory. Call it once. */
     @Override
     public void close() {
         context.close();
         arbiter.closeQuery(this);
+    }
+
+    void abort(ZaffreException cause) {
+        abortCause.complete(cause);
+    }
+
+    boolean isAborted() {
+        return abortCause.isDone();
+    }
+
+    /** Returns false if the query might fail because a new attempt does not repeat the rows that its client has. */
+    boolean isRestartable() {
+        return !(workload.hasUnrepeatableResult() && mayHaveDeliveredRows);
     }
 
     boolean isCheapToRestart() {
@@ -109,7 +155,10 @@ public final class QueryMemory implements AutoCloseable {
 
     /** Returns whether {@code addedBytes} would take the user's queries beyond {@code fraction} of the user's limit. */
     boolean exceedsUserLimit(double fraction, long addedBytes) {
-        return user.getReservedBytes() - reservedBytes + context.getUsedBytes() + addedBytes
-                > fraction * workload.memoryLimit();
+        return getUserBytes() + addedBytes > fraction * workload.memoryLimit();
+    }
+
+    long getUserBytes() {
+        return user.getReservedBytes() - reservedBytes + context.getUsedBytes();
     }
 }

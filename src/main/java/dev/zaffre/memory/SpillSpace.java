@@ -7,7 +7,9 @@ import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The disk space for the spill files of a node's queries. Thread-safe. */
@@ -28,7 +30,14 @@ public final class SpillSpace {
     private final Map<String, Long> bytesByUser = new HashMap<>();
 
     @GuardedBy("this")
+    private final Map<QueryMemory, Long> bytesByQuery = new HashMap<>();
+
+    @GuardedBy("this")
     private long usedBytes;
+
+    /** The sum of all releases so far. */
+    @GuardedBy("this")
+    private long releasedBytes;
 
     /** Creates the space in an existing {@code directory}; {@code limitName} is the setting that error messages name. */
     public SpillSpace(Path directory, String limitName, long limit) {
@@ -37,8 +46,8 @@ public final class SpillSpace {
         this.limit = limit;
     }
 
-    public Account createAccount(String user) {
-        return new Account(user);
+    public Account createAccount(QueryMemory query) {
+        return new Account(query);
     }
 
     public synchronized long getUsedBytes() {
@@ -46,35 +55,78 @@ public final class SpillSpace {
     }
 
     private long getAvailableDiskBytes() {
-        return ScratchDirectories.restoreDirectory(directory).toFile().getUsableSpace()
-                - Math.min(MIN_FREE_BYTES, directory.toFile().getTotalSpace() / 10);
+        return ScratchDirectories.restoreDirectory(directory).toFile().getUsableSpace() - getDiskReserve();
     }
 
-    private synchronized void addBytes(Account account, long byteCount) {
-        long userBytes = bytesByUser.getOrDefault(account.user, 0L) + byteCount;
-        int userCount = bytesByUser.size() + (bytesByUser.containsKey(account.user) ? 0 : 1);
-        double sharedBytes = FAIR_SHARE_THRESHOLD * limit;
-        if (byteCount > 0 && usedBytes + byteCount > (userBytes <= sharedBytes / userCount ? limit : sharedBytes)) {
+    private long getDiskReserve() {
+        return Math.min(MIN_FREE_BYTES, directory.toFile().getTotalSpace() / 10);
+    }
+
+    private synchronized void reserveWithinLimit(QueryMemory query, long byteCount) {
+        String user = query.workload.user();
+        long neededBytes = bytesByQuery.getOrDefault(query, 0L) + byteCount;
+        boolean mayUseAll =
+                !query.isRestartable() || bytesByUser.getOrDefault(user, 0L) + byteCount <= computeUserShare(user);
+        long maxBytes = mayUseAll ? limit : (long) (FAIR_SHARE_THRESHOLD * limit);
+        if (byteCount > 0 && usedBytes + byteCount > maxBytes) {
             String limitDescription = "the %s of %s".formatted(limitName, Units.formatSize(limit));
-            throw account.queryBytes + byteCount > OPTIONAL_SPILL_THRESHOLD * limit
-                    ? new ZaffreException(
-                            ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                            "The query fits neither in memory nor in " + limitDescription)
-                    : new ZaffreException(ErrorCode.BUSY, "Other queries use " + limitDescription);
+            ZaffreException busy = new ZaffreException(ErrorCode.BUSY, "Other queries use " + limitDescription);
+            if (neededBytes > maxBytes || !tryPreempt(query, usedBytes + byteCount - maxBytes, busy)) {
+                throw neededBytes > OPTIONAL_SPILL_THRESHOLD * limit
+                        ? new ZaffreException(
+                                ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                                "The query fits neither in memory nor in " + limitDescription)
+                        : busy;
+            }
         }
+        addBytes(query, byteCount);
+    }
+
+    private synchronized void addBytes(QueryMemory query, long byteCount) {
         usedBytes += byteCount;
-        account.queryBytes += byteCount;
-        bytesByUser.compute(account.user, (_, _) -> userBytes == 0 ? null : userBytes);
+        releasedBytes += Math.max(0, -byteCount);
+        addToEntry(bytesByQuery, query, byteCount);
+        addToEntry(bytesByUser, query.workload.user(), byteCount);
+    }
+
+    private static <K> void addToEntry(Map<K, Long> bytesByKey, K key, long byteCount) {
+        bytesByKey.merge(key, byteCount, Long::sum);
+        bytesByKey.remove(key, 0L);
+    }
+
+    @GuardedBy("this")
+    private double computeUserShare(String user) {
+        return FAIR_SHARE_THRESHOLD * limit / (bytesByUser.size() + (bytesByUser.containsKey(user) ? 0 : 1));
+    }
+
+    /** Age alone gives no claim to the space of a user who holds less. */
+    private synchronized boolean tryPreempt(QueryMemory query, long missingBytes, ZaffreException cause) {
+        long minUserBytes = query.isRestartable() ? bytesByUser.getOrDefault(query.workload.user(), 0L) : 0;
+        List<Preemption.Holding> holdings = new ArrayList<>();
+        for (Map.Entry<QueryMemory, Long> entry : bytesByQuery.entrySet()) {
+            if (entry.getKey().isAborted()
+                    || bytesByUser.getOrDefault(entry.getKey().workload.user(), 0L) >= minUserBytes) {
+                holdings.add(new Preemption.Holding(entry.getKey(), entry.getValue()));
+            }
+        }
+        return Preemption.tryFreeBytes(query, missingBytes, holdings, cause);
+    }
+
+    private synchronized long getReleasedBytes() {
+        return releasedBytes;
+    }
+
+    /** Returns the bytes that other queries hold, and those released since {@link #getReleasedBytes} was {@code earlierReleasedBytes}. */
+    private synchronized long countReclaimableBytes(QueryMemory query, long earlierReleasedBytes) {
+        return usedBytes - bytesByQuery.getOrDefault(query, 0L) + releasedBytes - earlierReleasedBytes;
     }
 
     /** The spill files of one query. */
     public final class Account {
-        private final String user;
-        /** Guarded by the space's lock. */
-        private long queryBytes;
+        private final QueryMemory query;
 
-        private Account(String user) {
-            this.user = user;
+        private Account(QueryMemory query) {
+            this.query = query;
         }
 
         public Path getDirectory() {
@@ -83,11 +135,11 @@ public final class SpillSpace {
 
         /** Throws MEMORY_LIMIT_EXCEEDED if the query cannot fit by itself, and BUSY if it cannot fit now. */
         public void reserveBytes(long byteCount) {
-            addBytes(this, byteCount);
+            reserveWithinLimit(query, byteCount);
         }
 
         public void releaseBytes(long byteCount) {
-            addBytes(this, -byteCount);
+            addBytes(query, -byteCount);
         }
 
         /** Returns whether a spill that could be left out is unlikely to fail. */
@@ -96,11 +148,22 @@ public final class SpillSpace {
                     && byteCount <= OPTIONAL_SPILL_THRESHOLD * getAvailableDiskBytes();
         }
 
-        /** Throws if writing {@code byteCount} would nearly fill the disk. */
+        /** Throws if writing {@code byteCount} would nearly fill the disk; BUSY if the spill files of other queries are the cause. */
         public void checkDiskSpace(long byteCount) throws IOException {
-            if (byteCount > getAvailableDiskBytes()) {
+            long earlierReleasedBytes = getReleasedBytes();
+            long missingBytes = byteCount - getAvailableDiskBytes();
+            if (missingBytes <= 0) {
+                return;
+            }
+            if (missingBytes > countReclaimableBytes(query, earlierReleasedBytes)) {
                 throw new IOException(
                         "only " + Units.formatSize(directory.toFile().getUsableSpace()) + " of the disk is free");
+            }
+            ZaffreException busy =
+                    new ZaffreException(ErrorCode.BUSY, "The spill files of other queries fill " + directory);
+            // The write may use half of the reserve until the preempted queries have deleted their files.
+            if (!tryPreempt(query, missingBytes, busy) || missingBytes > getDiskReserve() / 2) {
+                throw busy;
             }
         }
 

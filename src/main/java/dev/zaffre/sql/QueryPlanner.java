@@ -161,7 +161,8 @@ public final class QueryPlanner {
         RecordingCatalog recorded = new RecordingCatalog(catalog, generation.tables());
         ColumnRegistry columns = new ColumnRegistry();
         UniqueKeys uniqueKeys = new UniqueKeys(recorded);
-        Estimator estimator = new Estimator(recorded, columns, sharedImageRowLimit);
+        Estimator estimator =
+                new Estimator(recorded, columns, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts());
         LogicalQuery query =
                 RelationBinder.bind(generation.parser().parse(tokens, parameters), columns, uniqueKeys, estimator);
         Relation optimized = Optimizer.optimize(query, columns, estimator, uniqueKeys);

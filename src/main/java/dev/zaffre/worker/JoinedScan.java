@@ -1,6 +1,7 @@
 package dev.zaffre.worker;
 
 import dev.zaffre.broadcast.ImageDescriptor;
+import dev.zaffre.broadcast.join.JoinDefinition;
 import dev.zaffre.broadcast.join.JoinIndex;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Layout;
@@ -29,6 +30,9 @@ import java.util.function.IntUnaryOperator;
  * them sequentially, and a dimension filter is one more comparison on packed values.
  */
 final class JoinedScan {
+    /** A scan does not bound its batches by the size of image values, so this many rows must fit. */
+    private static final int REQUIRED_BATCH_SIZE = 4096;
+
     private final PlanNode.Scan storedScan;
     private final List<Column> columns;
     private final List<Expression> conjuncts;
@@ -43,7 +47,9 @@ final class JoinedScan {
     }
 
     static boolean canAbsorb(BroadcastJoin join, ImageDescriptor image) {
-        if (!image.hasSharedUniqueIntegerKey(join.imageTypes())) {
+        if (!image.hasSharedUniqueIntegerKey(join.imageTypes())
+                || !image.allowsBatchSize(
+                        REQUIRED_BATCH_SIZE, new JoinDefinition(join, image.keys()).findImageColumns())) {
             return false;
         }
         boolean hasCondition = join.buildFilter() != null || join.residual() != null;

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.broadcast.cache.UnreachableSourceException;
+import dev.zaffre.broadcast.join.ImageHandle;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.JoinType;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -166,13 +169,21 @@ class ImageStoreTest {
     }
 
     @Test
-    void subqueryImageIsQueryMemoryUntilItsLeaseCloses() {
+    void subqueryImageIsQueryMemoryWhileItIsReadAndAFileUntilItsLeaseCloses() {
         startCluster(2, StoreCluster.UNLIMITED, Map.of("broadcast.lease_timeout", "1h"));
         ImageLease lease = cluster.acquireLease(table.createSubquerySpec(KEY));
         ImageDescriptor descriptor = lease.getDescriptors().get(TestTable.IMAGE_ID);
         cluster.workers.forEach(worker -> table.verifyJoin(worker, descriptor));
-        assertThat(cluster.findSource(descriptor).getQueryMemory())
-                .isGreaterThan(descriptor.index().id().size());
+        for (Worker worker : cluster.workers) {
+            FragmentContext fragment = worker.harness().getFragment();
+            try (ImageHandle _ = worker.store().openImage(descriptor, List.of(), new BitSet(), fragment);
+                    ImageHandle _ = worker.store().openImage(descriptor, List.of(), new BitSet(), fragment)) {
+                assertThat(fragment.memory().getUsedBytes())
+                        .isEqualTo(descriptor.index().id().size());
+            }
+            waitUntil("the lease holds no memory", () -> worker.getQueryMemory() == 0);
+        }
+        assertThat(cluster.findSource(descriptor).isEmpty()).isFalse();
         assertThat(cluster.workers)
                 .allMatch(worker -> worker.store().getAllocatedBytes() == 0 && worker.getGauge("mapped_bytes") == 0);
 

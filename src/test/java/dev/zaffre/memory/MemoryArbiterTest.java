@@ -76,6 +76,19 @@ class MemoryArbiterTest {
     }
 
     @Test
+    void aQueryThatIsNotRestartableTakesTheMemoryOfAnother() {
+        try (QueryMemory older = openQuery(ANALYST, 60);
+                QueryMemory delivering = openQuery(ANALYST.withUnrepeatableResult(), 15)) {
+            delivering.markEmitting();
+            delivering.getContext().allocate(20 * MEGABYTE);
+            assertThat(older.whenAborted()).isNotDone();
+
+            delivering.getContext().allocate(20 * MEGABYTE);
+            assertFailure(() -> assertThat(older.getBlocker()).isNull(), ErrorCode.BUSY, "worker.memory_limit");
+        }
+    }
+
+    @Test
     void theYoungestPausedQueriesAreAbortedUntilTheOthersHaveRoom() {
         List<QueryMemory> queries =
                 Stream.generate(() -> arbiter.openQuery(ANALYST, 1)).limit(10).toList();
@@ -92,7 +105,7 @@ class MemoryArbiterTest {
 
     @Test
     void anApplicationThatFillsThePoolLeavesRoomForAnotherOfTheSameUserAndClass() {
-        Workload sort = new Workload(DASHBOARD.user(), "analysts", 1, Long.MAX_VALUE, 1, true, 0);
+        Workload sort = new Workload(DASHBOARD.user(), "analysts", 1, Long.MAX_VALUE, 1, true, 0, 0, false);
         for (int index = 0; index < 30; index++) {
             openQuery(sort, 3);
         }
@@ -157,7 +170,7 @@ class MemoryArbiterTest {
     }
 
     private static Workload createWorkload(String user, boolean interactive, long memoryLimit) {
-        return new Workload(user, "analysts", 1, memoryLimit, 0, interactive, 0);
+        return new Workload(user, "analysts", 1, memoryLimit, 0, interactive, 0, 0, false);
     }
 
     static void assertFailure(Runnable action, ErrorCode expectedCode, String expectedText) {

@@ -2,19 +2,23 @@ package dev.zaffre.memory;
 
 import static dev.zaffre.memory.MemoryArbiterTest.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Workload;
+import dev.zaffre.testing.QueryRows;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class SpillSpaceTest {
     private final SpillSpace space = new SpillSpace(Path.of("."), "execution.spill_limit", 1_000);
+    private final MemoryArbiter arbiter = new MemoryArbiter(new MemoryPool("worker.memory_limit", 1 << 30));
 
     @Test
     void onlyAQueryThatAloneExceedsTheLimitFailsForGood() {
-        SpillSpace.Account first = space.createAccount("user");
+        SpillSpace.Account first = createAccount("user");
         first.reserveBytes(600);
-        assertFailure(() -> space.createAccount("user").reserveBytes(500), ErrorCode.BUSY, "execution.spill_limit");
+        assertFailure(() -> createAccount("user").reserveBytes(500), ErrorCode.BUSY, "execution.spill_limit");
         assertFailure(() -> first.reserveBytes(500), ErrorCode.MEMORY_LIMIT_EXCEEDED, "execution.spill_limit");
         first.releaseBytes(600);
         assertThat(space.getUsedBytes()).isZero();
@@ -22,11 +26,71 @@ class SpillSpaceTest {
 
     @Test
     void oneUserCannotTakeAllTheSpace() {
-        space.createAccount("heavy").reserveBytes(900);
-        assertFailure(() -> space.createAccount("heavy").reserveBytes(50), ErrorCode.BUSY, "execution.spill_limit");
-        SpillSpace.Account light = space.createAccount("light");
+        createAccount("heavy").reserveBytes(900);
+        assertFailure(() -> createAccount("heavy").reserveBytes(50), ErrorCode.BUSY, "execution.spill_limit");
+        SpillSpace.Account light = createAccount("light");
         assertThat(light.hasRoomFor(50)).isFalse();
         light.reserveBytes(50);
         assertThat(space.getUsedBytes()).isEqualTo(950);
+    }
+
+    @Test
+    void aQueryTakesTheSpaceOfTheYoungestButNotOfOlderOnes() {
+        QueryMemory youngest = openQuery("user", 3);
+        QueryMemory middle = openQuery("user", 2);
+        space.createAccount(youngest).reserveBytes(400);
+        space.createAccount(middle).reserveBytes(400);
+        assertFailure(() -> space.createAccount(youngest).reserveBytes(300), ErrorCode.BUSY, "execution.spill_limit");
+
+        space.createAccount(openQuery("user", 1)).reserveBytes(300);
+
+        assertFailure(() -> assertThat(youngest.getBlocker()).isNull(), ErrorCode.BUSY, "execution.spill_limit");
+        assertThat(middle.whenAborted()).isNotDone();
+    }
+
+    @Test
+    void aQueryThatDeliversRowsTakesTheSpaceOfAnOlderOneAndKeepsItsOwn() {
+        QueryMemory older = openQuery("user", 1);
+        QueryMemory delivering = openQuery("user", 2);
+        delivering.markDelivering();
+        space.createAccount(older).reserveBytes(450);
+        space.createAccount(delivering).reserveBytes(450);
+        assertFailure(() -> space.createAccount(older).reserveBytes(200), ErrorCode.BUSY, "execution.spill_limit");
+
+        space.createAccount(delivering).reserveBytes(200);
+
+        assertThat(older.whenAborted()).isDone();
+        assertThat(delivering.whenAborted()).isNotDone();
+    }
+
+    @Test
+    void ageGivesNoClaimToTheSpaceOfAUserWhoHoldsLess() {
+        SpillSpace.Account heavy = space.createAccount(openQuery("heavy", 1));
+        heavy.reserveBytes(600);
+        space.createAccount(openQuery("light", 2)).reserveBytes(300);
+        assertFailure(() -> heavy.reserveBytes(100), ErrorCode.BUSY, "execution.spill_limit");
+    }
+
+    @Test
+    void aDiskIsFullOnlyIfTheFilesOfOtherQueriesWouldNotMakeRoom() {
+        SpillSpace unlimitedSpace = new SpillSpace(Path.of("."), "execution.spill_limit", Long.MAX_VALUE);
+        long diskSize = Path.of(".").toFile().getTotalSpace();
+        SpillSpace.Account other = unlimitedSpace.createAccount(openQuery("user", 1));
+        SpillSpace.Account account = unlimitedSpace.createAccount(openQuery("user", 2));
+
+        other.reserveBytes(2 * diskSize);
+        QueryRows.assertFailure(ErrorCode.BUSY, () -> account.checkDiskSpace(diskSize));
+
+        other.releaseBytes(2 * diskSize);
+        assertThatIOException().isThrownBy(() -> account.checkDiskSpace(diskSize));
+    }
+
+    private SpillSpace.Account createAccount(String user) {
+        return space.createAccount(openQuery(user, 0));
+    }
+
+    private QueryMemory openQuery(String user, long submissionMicros) {
+        return arbiter.openQuery(
+                new Workload(user, "default", 1, Long.MAX_VALUE, 0, false, 0, submissionMicros, true), 1);
     }
 }

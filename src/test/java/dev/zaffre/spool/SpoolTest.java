@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class SpoolTest {
     private static final long MEMORY_LIMIT = 8 << 20;
-    private static final Workload ANALYST = new Workload("ann", "analysts", 1, Long.MAX_VALUE, 0, false, 0);
+    private static final Workload ANALYST = new Workload("ann", "analysts", 1, Long.MAX_VALUE, 0, false, 0, 0, false);
 
     private final FakeSegmentStore store = new FakeSegmentStore();
     private final Spool spool = new Spool(

@@ -15,6 +15,7 @@ import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.execution.StreamingOperator;
 import dev.zaffre.memory.MemoryArbiter;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.QueryMemory;
 import dev.zaffre.memory.SpillSpace;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,13 +41,14 @@ public final class OperatorHarness implements AutoCloseable {
     /** Returns the context of a query that is alone in {@code pool}. */
     public static FragmentContext createFragment(
             MemoryPool pool, int batchSize, CpuAccount cpuAccount, Executor ioExecutor, Path spillDirectory) {
+        QueryMemory memory = new MemoryArbiter(pool).openQuery(Workload.SYSTEM, 1);
         return new FragmentContext(
                 "query",
                 batchSize,
-                new MemoryArbiter(pool).openQuery(Workload.SYSTEM, 1),
+                memory,
                 cpuAccount,
                 ioExecutor,
-                new SpillSpace(spillDirectory, "execution.spill_limit", Long.MAX_VALUE).createAccount(""));
+                new SpillSpace(spillDirectory, "execution.spill_limit", Long.MAX_VALUE).createAccount(memory));
     }
 
     public FragmentContext getFragment() {

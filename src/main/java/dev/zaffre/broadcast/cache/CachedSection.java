@@ -48,10 +48,6 @@ final class CachedSection {
     @Nullable
     View view;
 
-    /** Accounts the file of a query-scoped section on its builder. On other workers the view does. */
-    @Nullable
-    MemoryContext leaseMemory;
-
     int referenceCount;
     /** Until this time, the section is kept without references and regardless of limits. */
     long retainedUntilNanos = System.nanoTime();

@@ -117,8 +117,8 @@ public final class SectionCache implements AutoCloseable {
     }
 
     /**
-     * Starts to load a section, from {@code origin} unless it is here. {@code queryPool} accounts the section if it is
-     * query-scoped.
+     * Starts to load a section, from {@code origin} unless it is here. If it is query-scoped, the caller has
+     * reserved its size, and {@code queryPool} accounts its dictionary.
      */
     public Reference acquire(SectionId id, SectionOrigin origin, MemoryPool queryPool) {
         return addReference(id, origin, id.shared() ? sharedPool : queryPool, Purpose.QUERY);
@@ -163,9 +163,6 @@ public final class SectionCache implements AutoCloseable {
             boolean isResident = !id.shared() || id.size() <= limits.memoryBytes() - residentBytes;
             View view =
                     new View(new CompletableFuture<>(), pool.createContext(), isResident ? new ResidentCopy() : null);
-            if (!id.shared() && section.leaseMemory == null) {
-                view.memory().addExternalBytes(id.size());
-            }
             section.view = view;
             residentBytes += section.getResidentBytes();
             BlockingTasks.start(() -> load(section, origin, view));
@@ -173,8 +170,8 @@ public final class SectionCache implements AutoCloseable {
         return new Reference(section, section.view.future());
     }
 
-    /** Takes over a file that was built here. A query-scoped section is then under its lease. */
-    public synchronized void addSection(SectionId id, SectionFile file, MemoryPool queryPool) {
+    /** Takes over a file that was built here. A query-scoped section is then under its lease, which holds only the file. */
+    public synchronized void addSection(SectionId id, SectionFile file) {
         CachedSection previous = sections.get(id.getContentKey());
         if (previous != null && previous.hasIntactFile()) {
             addId(id);
@@ -185,10 +182,6 @@ public final class SectionCache implements AutoCloseable {
             remove(previous);
         }
         CachedSection section = new CachedSection(id, file);
-        if (!id.shared()) {
-            section.leaseMemory = queryPool.createContext();
-            section.leaseMemory.addExternalBytes(id.size());
-        }
         section.retainFor(id.shared() ? limits.retention() : limits.leaseTimeout());
         sections.put(section.key, section);
     }
@@ -324,7 +317,7 @@ public final class SectionCache implements AutoCloseable {
         findSections(imageId).forEach(section -> section.retainFor(limits.leaseTimeout()));
     }
 
-    synchronized void endLease(String imageId) {
+    public synchronized void endLease(String imageId) {
         findSections(imageId).forEach(this::remove);
     }
 
@@ -405,9 +398,6 @@ public final class SectionCache implements AutoCloseable {
             return;
         }
         section.deleted = true;
-        if (section.leaseMemory != null) {
-            section.leaseMemory.close();
-        }
         CompletableFuture<?> load =
                 section.view == null ? CompletableFuture.completedFuture(null) : section.view.future();
         var _ = load.whenCompleteAsync(

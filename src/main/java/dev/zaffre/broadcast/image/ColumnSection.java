@@ -34,6 +34,7 @@ public final class ColumnSection {
 
     private final Type type;
     private final int rowCount;
+    private final long sectionSize;
     private final @Nullable Buffer nullBitmap;
     private final ValueReader valueReader;
     private @Nullable Dictionary dictionary;
@@ -42,6 +43,7 @@ public final class ColumnSection {
     /** Opens {@code section} and checks its dictionary codes. A dictionary is allocated in {@code memory}. */
     public ColumnSection(Buffer section, Type type, MemoryContext memory) {
         this.type = type;
+        sectionSize = section.size();
         SectionCursor cursor = new SectionCursor(section);
         rowCount = cursor.readInt(KeyIndex.MAX_ROW_COUNT);
         nullBitmap = cursor.readBoolean() ? cursor.take(Bitmaps.getSize(rowCount)) : null;
@@ -70,6 +72,11 @@ public final class ColumnSection {
 
     int getRowCount() {
         return rowCount;
+    }
+
+    /** Returns the mean size of the codes that {@link #gather} decompresses for a row. */
+    long getCompressedRowSize() {
+        return compressedStrings == null ? 0 : sectionSize / rowCount;
     }
 
     public @Nullable Dictionary getDictionary() {

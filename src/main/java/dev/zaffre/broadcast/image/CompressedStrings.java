@@ -3,7 +3,9 @@ package dev.zaffre.broadcast.image;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.memory.Buffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CompressedStrings {
     static final int RANGE_SIZE = Long.BYTES + SymbolTable.SIZE;
+
+    /** A string of this many codes is decoded once for all its occurrences in a batch. */
+    private static final int MIN_SHARED_CODE_COUNT = 256;
 
     /** The rows from {@code firstRow} to the next range use the table {@code symbols}. */
     record RowRange(int firstRow, Buffer symbols) {}
@@ -67,10 +72,17 @@ final class CompressedStrings {
     /** Stores the address and length of string {@code rows[i]}, which {@code scratch} owns, in pair {@code i} of {@code target}. */
     void gather(int[] rows, int count, Buffer target, ScratchVector scratch) {
         strings.gather(rows, count, target);
+        Map<Integer, Integer> firstIndexesByRow = new HashMap<>();
         for (int index = 0; index < count; index++) {
             long tableAddress = findTable(rows[index]);
             long codesAddress = target.getLong(2L * index);
             int codeCount = (int) target.getLong(2L * index + 1);
+            Integer firstIndex =
+                    codeCount < MIN_SHARED_CODE_COUNT ? null : firstIndexesByRow.putIfAbsent(rows[index], index);
+            if (firstIndex != null) {
+                target.copyTo(16L * firstIndex, target, 16L * index, 16);
+                continue;
+            }
             long address =
                     scratch.allocateStringBytes(SymbolTable.getMaxDecodedLength(tableAddress, codesAddress, codeCount));
             target.setLong(2L * index, address);

@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.util.Map;
@@ -16,6 +17,21 @@ public record Image(KeyIndex index, Map<Integer, ColumnSection> columns) {
                                 .formatted(column.getRowCount(), index.getRowCount()));
             }
         }
+    }
+
+    /** Returns at most {@code batchSize}: the number of rows whose strings can be decompressed together. */
+    public int limitBatchSize(int batchSize) {
+        long rowSize = columns.values().stream()
+                .mapToLong(ColumnSection::getCompressedRowSize)
+                .sum();
+        return limitBatchSize(batchSize, index.getRowCount(), rowSize);
+    }
+
+    /** A repeated row is decompressed once, so an image that is small as a whole limits nothing. */
+    public static int limitBatchSize(int batchSize, long rowCount, long compressedRowSize) {
+        return rowCount * compressedRowSize <= Batch.MAX_BYTE_COUNT
+                ? batchSize
+                : Math.clamp(Batch.MAX_BYTE_COUNT / compressedRowSize, 1, batchSize);
     }
 
     public ColumnSection getColumn(int columnIndex) {

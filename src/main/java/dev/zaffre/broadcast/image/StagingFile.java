@@ -81,14 +81,17 @@ final class StagingFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        spillAccount.releaseBytes(reservedSize);
-        reservedSize = 0;
         if (mappingArena != null) {
             mappingArena.close();
             mappingArena = null;
         }
-        if (path != null) {
-            Files.deleteIfExists(path);
+        try {
+            if (path != null) {
+                Files.deleteIfExists(path);
+            }
+        } finally {
+            spillAccount.releaseBytes(reservedSize);
+            reservedSize = 0;
         }
     }
 }

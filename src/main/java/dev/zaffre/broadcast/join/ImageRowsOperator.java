@@ -37,7 +37,7 @@ final class ImageRowsOperator implements Operator {
         filter = new PairFilter(node.buildFilter(), List.of(), node.imageTypes(), image, context.getMemory());
         matchedRows =
                 context.getMemory().allocateZeroed(Bitmaps.getSize(image.index().getRowCount()));
-        rows = new int[context.getBatchSize()];
+        rows = new int[image.limitBatchSize(context.getBatchSize())];
     }
 
     @Override

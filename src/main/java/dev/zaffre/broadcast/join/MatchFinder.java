@@ -30,6 +30,7 @@ final class MatchFinder {
     private final PairFilter keyComparison;
     private final PairFilter imageFilter;
     private final PairFilter residual;
+    private final int maxPairCount;
     private RowSelection selection = RowSelection.NONE;
     private @Nullable RowGroups groups;
     private int matchCount;
@@ -41,7 +42,8 @@ final class MatchFinder {
         BroadcastJoin node = join.node();
         index = image.index();
         probe = new KeyProbe(node.probeKeys(), context.getBatchSize());
-        cursors = new GroupCursors(index.getGroups() == null ? 0 : context.getBatchSize());
+        maxPairCount = image.limitBatchSize(context.getBatchSize());
+        cursors = new GroupCursors(index.getGroups() == null ? 0 : maxPairCount);
         List<Type> probeTypes = node.input().getOutputTypes();
         Expression filter = node.buildFilter();
         Expression shiftedFilter =
@@ -69,6 +71,11 @@ final class MatchFinder {
             return pairCount >= index.getRowCount() && groups != null ? buildFilter.whenSelected() : null;
         }
         return null;
+    }
+
+    /** Returns the most pairs of a step, and the most rows that {@link #startBatch} accepts. */
+    int getMaxPairCount() {
+        return maxPairCount;
     }
 
     /** Returns whether each probe row has at most one match. */

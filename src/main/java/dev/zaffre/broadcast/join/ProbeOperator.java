@@ -23,6 +23,9 @@ abstract class ProbeOperator implements Operator {
     private final boolean hasUnboundedRowCost;
     private final List<ScratchVector> probeScratchVectors = new ArrayList<>();
     private @Nullable Batch input;
+    /** The rows of the last batch that follow {@link #input}. */
+    private @Nullable Batch remainingInput;
+
     private boolean inputStarted;
     private boolean inputFinished;
     private @Nullable CompletableFuture<?> blocker;
@@ -50,7 +53,10 @@ abstract class ProbeOperator implements Operator {
 
     @Override
     public final void addInput(Batch batch) {
-        input = batch;
+        int rowCount = finder.getMaxPairCount();
+        int remainingCount = batch.rowCount() - rowCount;
+        input = remainingCount > 0 ? batch.slice(0, rowCount) : batch;
+        remainingInput = remainingCount > 0 ? batch.slice(rowCount, remainingCount) : null;
         inputStarted = false;
     }
 
@@ -76,6 +82,9 @@ abstract class ProbeOperator implements Operator {
         Batch output = processStep(batch, isFirstStep);
         if (finder.getCompletedRowCount() == batch.rowCount()) {
             input = null;
+            if (remainingInput != null) {
+                addInput(remainingInput);
+            }
         }
         return output;
     }

@@ -41,7 +41,8 @@ record RowSelection(
             selectedCount = selectRows(
                     new PairFilter(filter, List.of(), imageTypes, image, scratchMemory),
                     image.index().getNumbering(),
-                    rowBitmap);
+                    rowBitmap,
+                    image.limitBatchSize(BATCH_SIZE));
         }
         RowGroups allGroups = image.index().getGroups();
         if (allGroups != null) {
@@ -60,12 +61,12 @@ record RowSelection(
         return groups != null || rowBitmap != null;
     }
 
-    private static int selectRows(PairFilter filter, KeyNumbering numbering, Buffer rowBitmap) {
+    private static int selectRows(PairFilter filter, KeyNumbering numbering, Buffer rowBitmap, int batchSize) {
         int rowCount = numbering.getCount();
-        int[] rows = new int[Math.min(BATCH_SIZE, rowCount)];
+        int[] rows = new int[Math.min(batchSize, rowCount)];
         int selectedCount = 0;
-        for (int firstRow = 0; firstRow < rowCount; firstRow += Math.min(BATCH_SIZE, rowCount - firstRow)) {
-            int count = Math.min(BATCH_SIZE, rowCount - firstRow);
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Math.min(batchSize, rowCount - firstRow)) {
+            int count = Math.min(batchSize, rowCount - firstRow);
             count = filter.retainImageRows(rows, listLiveRows(numbering, firstRow, count, rows));
             Bitmaps.setBits(rowBitmap, rows, count);
             selectedCount += count;

@@ -73,6 +73,11 @@ final class PartitionImage implements ImageHandle {
 
         spillAccount.reserveBytes(writer.getMaxSize());
         spilledBytes += writer.getMaxSize();
+        try {
+            spillAccount.checkDiskSpace(writer.getMaxSize());
+        } catch (IOException e) {
+            throw spillAccount.createWriteFailure(e);
+        }
         files.add(SectionFile.write(spillAccount.getDirectory(), writer.getMaxSize(), writer::write));
         return files.getLast().getBuffer();
     }

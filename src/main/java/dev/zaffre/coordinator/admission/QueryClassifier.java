@@ -49,7 +49,9 @@ public final class QueryClassifier {
                 group.memoryLimit(),
                 owner.application(),
                 isInteractive,
-                Math.max(Workload.SYSTEM.interactiveCpuNanos(), cpuNanos));
+                Math.max(Workload.SYSTEM.interactiveCpuNanos(), cpuNanos),
+                owner.submissionMicros(),
+                /* hasUnrepeatableResult= */ false);
     }
 
     /** Adds a plan, which has requested {@code permit}, to the load that later plans are compared with. */

@@ -8,10 +8,11 @@ import dev.zaffre.common.Workload;
  * of an application.
  *
  * @param application the shape of a statement that the user repeats with any literals, or 0 for an ad hoc statement
+ * @param submissionMicros the wall-clock time of the submission; a query may take the spill space of later ones
  */
-public record QueryOwner(String user, ResourceGroup group, int application, int connection) {
+public record QueryOwner(String user, ResourceGroup group, int application, int connection, long submissionMicros) {
     /** The owner of work that all users share, such as the build of a table's image. */
-    public static final QueryOwner SYSTEM = new QueryOwner("", ResourceGroup.DEFAULT, 0, 0);
+    public static final QueryOwner SYSTEM = new QueryOwner("", ResourceGroup.DEFAULT, 0, 0, 0);
 
     /** The owner of shared work that no query waits for, such as the images of an unpublished table version. */
     public static final QueryOwner BACKGROUND = new QueryOwner(
@@ -25,7 +26,8 @@ public record QueryOwner(String user, ResourceGroup group, int application, int 
                     Long.MAX_VALUE,
                     ResourceGroup.DEFAULT.maxRunTime()),
             0,
-            0);
+            0,
+            Long.MAX_VALUE);
 
     /** Bounds the cost of {@link #hashStatement}, which runs on event loops. */
     private static final int MAX_HASHED_LENGTH = 4096;

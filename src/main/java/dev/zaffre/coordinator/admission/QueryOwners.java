@@ -2,6 +2,8 @@ package dev.zaffre.coordinator.admission;
 
 import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.Configuration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Set;
 
@@ -27,6 +29,11 @@ public final class QueryOwners {
     public QueryOwner createOwner(String user, int connection, String sql) {
         int shape = QueryOwner.hashStatement(sql);
         boolean isNewShape = knownShapes.add(new UserShape(user, shape));
-        return new QueryOwner(user, groups.getGroup(user), isNewShape ? 0 : shape, connection);
+        return new QueryOwner(
+                user,
+                groups.getGroup(user),
+                isNewShape ? 0 : shape,
+                connection,
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     }
 }

@@ -39,6 +39,9 @@ final class AdmissionController {
             }
         }
         Workload workload = classifier.classifyPlan(owner, scannedRowCount, plan.estimatedRowCount(), workerCount);
+        if (plan.estimatedRowCount() > 1 && !new ResultSequences(plan).hasRepeatableRows()) {
+            workload = workload.withUnrepeatableResult();
+        }
         return new PlanAdmission(this, owner, workload, scannedRowCount, workerCount);
     }
 

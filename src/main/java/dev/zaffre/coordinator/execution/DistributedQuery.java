@@ -117,9 +117,9 @@ final class DistributedQuery implements PreparedQuery {
     private void run(String queryId, ResultWriter writer) {
         try {
             if (plan.analyzedPlan() == null) {
-                runWithFallback(current -> new SpoolTarget(current, writer, services.memoryShortage()));
+                runWithFallback(writer, current -> new SpoolTarget(current, writer, services.memoryShortage()));
             } else {
-                QueryPlan report = MetadataStatements.createTextPlan(analyzePlan());
+                QueryPlan report = MetadataStatements.createTextPlan(analyzePlan(writer));
                 new PlanExecution(report, tables, services, scope, new PlanMonitor(false))
                         .run(new SpoolTarget(report, writer, services.memoryShortage()));
             }
@@ -136,12 +136,12 @@ final class DistributedQuery implements PreparedQuery {
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
     }
 
-    /** Runs the plan, or else one with partitioned joins if one of its images is too large. */
-    private void runWithFallback(Function<QueryPlan, ResultTarget> createTarget) {
+    /** Runs the plan, or else one with partitioned joins if it exceeds a memory limit before a row is delivered. */
+    private void runWithFallback(ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {
         try {
             execution.run(createTarget.apply(plan));
         } catch (ZaffreException failure) {
-            QueryPlan fallback = failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED && !execution.hasAcquiredImages()
+            QueryPlan fallback = failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED && writer.tryReset()
                     ? awaitPartitionedPlan()
                     : plan;
             if (fallback.equals(plan)) {
@@ -162,8 +162,8 @@ final class DistributedQuery implements PreparedQuery {
     }
 
     /** Runs the plan without keeping its rows, and returns the text of EXPLAIN ANALYZE. */
-    private String analyzePlan() {
-        runWithFallback(_ -> new DiscardingTarget());
+    private String analyzePlan(ResultWriter writer) {
+        runWithFallback(writer, _ -> new DiscardingTarget());
         double elapsedMillis = toMillis(System.nanoTime() - submittedNanos);
         scope.await(scope.getReleases());
         QueryProgress progress = scope.await(monitor.fetchProgress());

@@ -79,7 +79,6 @@ final class PlanExecution {
 
     private long attemptStartNanos;
     private Duration backoff = Duration.ZERO;
-    private boolean hasAcquiredImages;
     private boolean wasSuspended;
     private boolean wasRejected;
     private boolean needsCurrentView;
@@ -122,11 +121,6 @@ final class PlanExecution {
 
     Workload getWorkload() {
         return admission.getWorkload();
-    }
-
-    /** Returns false only if no attempt has started. */
-    boolean hasAcquiredImages() {
-        return hasAcquiredImages;
     }
 
     Permit requestStartPermit() {
@@ -174,7 +168,6 @@ final class PlanExecution {
         long startNanos = System.nanoTime();
         try {
             var _ = images.acquireDescriptors();
-            hasAcquiredImages = true;
             return State.SAMPLING;
         } catch (ZaffreException failure) {
             recordFailure(failure);

@@ -99,16 +99,19 @@ public final class SpillChannel implements AutoCloseable {
     /** Deletes the file on another thread, since the kernel takes long to drop its pages. No I/O may be running. */
     @Override
     public synchronized void close() {
-        if (size > 0) {
-            account.releaseBytes(size);
-            size = 0;
-        }
+        long byteCount = size;
+        size = 0;
         FileChannel openChannel = channel;
         if (openChannel != null) {
             var _ = context.runIo(() -> {
-                openChannel.close();
-                return true;
+                try (openChannel) {
+                    return true;
+                } finally {
+                    account.releaseBytes(byteCount);
+                }
             });
+        } else if (byteCount > 0) {
+            account.releaseBytes(byteCount);
         }
     }
 }

@@ -63,13 +63,20 @@ public final class Estimator {
     private final Catalog catalog;
     private final ColumnRegistry columns;
     private final long sharedRowLimit;
+    private final boolean avoidsBroadcasts;
     private final IdentityHashMap<Relation, Double> rowCounts = new IdentityHashMap<>();
     private final Map<ColumnReference, Double> distinctCounts = new HashMap<>();
 
-    public Estimator(Catalog catalog, ColumnRegistry columns, long sharedRowLimit) {
+    public Estimator(Catalog catalog, ColumnRegistry columns, long sharedRowLimit, boolean avoidsBroadcasts) {
         this.catalog = catalog;
         this.columns = columns;
         this.sharedRowLimit = sharedRowLimit;
+        this.avoidsBroadcasts = avoidsBroadcasts;
+    }
+
+    /** Returns whether an execution has disproved the estimated image sizes, so that joins should be partitionable. */
+    public boolean avoidsBroadcasts() {
+        return avoidsBroadcasts;
     }
 
     public double estimateRowCount(Relation relation) {

@@ -22,7 +22,8 @@ public final class Optimizer {
         Relation separated = new SeparateDistincts(estimator).rewrite(deferred);
         Relation bounded = new ClusteredScans(columns, estimator).rewrite(separated);
         Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
-        Relation reversed = new ReversedExistenceJoins(estimator).rewrite(grouped);
+        Relation reversed =
+                estimator.avoidsBroadcasts() ? grouped : new ReversedExistenceJoins(estimator).rewrite(grouped);
         return LookupSnapshots.rewrite(new PartitionTotals(columns, estimator).rewrite(reversed), query, columns);
     }
 }

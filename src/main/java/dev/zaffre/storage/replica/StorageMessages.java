@@ -2,6 +2,7 @@ package dev.zaffre.storage.replica;
 
 import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.Ignorable;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.manifest.Format3Catalog;
 import dev.zaffre.storage.manifest.GarbageCollector;
@@ -9,7 +10,6 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.RequestType;
-import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

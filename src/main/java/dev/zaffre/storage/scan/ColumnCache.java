@@ -95,6 +95,10 @@ public final class ColumnCache implements AutoCloseable {
         return limit;
     }
 
+    long getMaxEntrySize() {
+        return limit / MAX_ENTRY_DIVISOR;
+    }
+
     /** Returns whether a new entry would probably evict another. */
     boolean isFull() {
         return pool.getUsedBytes() > limit * FULL_FRACTION;
@@ -111,11 +115,11 @@ public final class ColumnCache implements AutoCloseable {
             reuseEntry(entry);
         } else {
             long chargedBytes = estimatedBytes + ENTRY_OVERHEAD;
-            if (chargedBytes > limit / MAX_ENTRY_DIVISOR || pinnedBytes + chargedBytes > limit) {
+            if (chargedBytes > getMaxEntrySize() || pinnedBytes + chargedBytes > limit) {
                 return null;
             }
             evictUntilFree(chargedBytes);
-            MemoryContext memory = pool.createContext();
+            MemoryContext memory = pool.createUnlimitedContext();
             entry = new Entry<>(key, creator.apply(memory), memory);
             entry.chargedBytes = chargedBytes;
             pinnedBytes += chargedBytes;

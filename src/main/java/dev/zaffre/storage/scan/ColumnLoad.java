@@ -97,7 +97,7 @@ abstract sealed class ColumnLoad permits StoredLoad, DerivedLoad {
         }
         load.addPinnedEntry(entry);
         load.getResources().metrics.cacheHits().increment();
-        chunk = entry.getValue().get();
+        chunk = limitExpansion(requireNonNull(entry.getValue().get()));
         isPartial = false;
         return true;
     }
@@ -137,6 +137,15 @@ abstract sealed class ColumnLoad permits StoredLoad, DerivedLoad {
         chunk = loadedChunk;
         if (cacheValue != null) {
             cacheValue.set(loadedChunk);
+            chunk = limitExpansion(loadedChunk);
         }
+    }
+
+    /** The cache admits a chunk by its compressed size, so strings that exceed an entry expand into the task's memory. */
+    private Chunk limitExpansion(Chunk cachedChunk) {
+        return cachedChunk.computeExpandedSize(load.getMemory())
+                        <= load.getResources().cache.getMaxEntrySize()
+                ? cachedChunk
+                : new Chunk(cachedChunk.getBytes(), load.getMemory());
     }
 }

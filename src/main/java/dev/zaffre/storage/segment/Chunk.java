@@ -7,6 +7,7 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.segment.ChunkHeader.Encoding;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ public final class Chunk {
     private final AtomicLongArray stringAddresses;
 
     private volatile @Nullable Translation lastTranslation;
+    /** Negative until it is computed. */
+    private volatile long expandedSize = -1;
 
     /** {@code memory} lives as long as {@code bytes}, and receives the decompressed strings. */
     public Chunk(Buffer bytes, MemoryContext memory) {
@@ -39,6 +42,16 @@ public final class Chunk {
 
     public Chunk copyTo(MemoryContext targetMemory) {
         return new Chunk(targetMemory.allocateCopy(bytes), targetMemory);
+    }
+
+    /** Returns the bytes that the chunk allocates for strings if all rows are read. All its blocks must be loaded. */
+    public long computeExpandedSize(MemoryContext scratchMemory) {
+        if (expandedSize < 0) {
+            expandedSize = IntStream.range(0, stringAddresses.length())
+                    .mapToLong(blockIndex -> StringBlocks.computeExpandedSize(getBlock(blockIndex), scratchMemory))
+                    .sum();
+        }
+        return expandedSize;
     }
 
     public int getRowCount() {

@@ -49,6 +49,19 @@ final class StringBlocks {
         return pairs;
     }
 
+    /** Returns the bytes that {@link #expand} allocates. */
+    static long computeExpandedSize(Block block, MemoryContext scratchMemory) {
+        int count = block.getRowCount();
+        long byteCount = 16L * count;
+        if (block.isCompressed()) {
+            Buffer lengths = scratchMemory.allocate(8L * count);
+            ChunkValues.unpackIntegers(block, block.firstRow(), count, lengths.address());
+            byteCount += sumLengths(lengths, count);
+            scratchMemory.free(lengths);
+        }
+        return byteCount;
+    }
+
     private static long sumLengths(Buffer lengths, int count) {
         long sum = 0;
         for (int row = 0; row < count; row++) {

@@ -43,7 +43,7 @@ public final class CacheNode implements SectionFormat, AutoCloseable {
                 file.getContentHash(),
                 file.getBuffer().size(),
                 null);
-        cache.addSection(id, file, pool);
+        cache.addSection(id, file);
         return id;
     }
 

@@ -218,7 +218,8 @@ class SectionFormatTest {
                     StagedTable table = new StagedTable(
                             List.of(type),
                             buildMemory,
-                            new SpillSpace(directory, "execution.spill_limit", Long.MAX_VALUE).createAccount(""))) {
+                            new SpillSpace(directory, "execution.spill_limit", Long.MAX_VALUE)
+                                    .createAccount(harness.getFragment().queryMemory()))) {
                 for (int row = 0; row < rows.size(); row += batchSize) {
                     table.append(batch.slice(row, Math.min(batchSize, rows.size() - row)));
                     if (row % 1001 == 77) {

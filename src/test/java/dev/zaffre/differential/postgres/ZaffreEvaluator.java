@@ -77,7 +77,7 @@ final class ZaffreEvaluator {
                 parser.parse(tokens, Parameters.bindNulls(tokens)),
                 registry,
                 uniqueKeys,
-                new Estimator(uniqueKeys.catalog(), registry, 0));
+                new Estimator(uniqueKeys.catalog(), registry, 0, false));
         return Expressions.replaceColumns(
                 Decomposition.of(query.root()).inline(query.outputs().getLast()),
                 column -> new ColumnReference(query.outputs().indexOf(column), column.type()));

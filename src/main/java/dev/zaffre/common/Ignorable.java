@@ -1,4 +1,4 @@
-package dev.zaffre.transport.codec;
+package dev.zaffre.common;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;

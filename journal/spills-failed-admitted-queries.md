@@ -1,0 +1,20 @@
+# Admitted queries failed because others spilled
+
+**Found by** an independent stress test. With tables on 55% of the disks, up to 7 of 8 window queries that each succeed alone failed with
+`DISK_FULL`. Under small limits, partly read aggregations failed with `WORKER_LOST` although no worker had left. One query restarted 407 times.
+
+**Cause.** The query that asked last was the one to fail, whatever its age and whether or not its client had rows. A disk that other
+queries' spill files filled counted as a faulty disk.
+
+**Fix.** An attempt carries its query's submission time, and whether its result is repeatable. `Preemption` aborts the youngest
+restartable holders in favour of an older query or of one that emits an unrepeatable result. The latter also gets the top of the
+memory limit, and an eighth more than the operators' heap. A full disk is `BUSY` if the files of others would make room; those now count until
+they are deleted.
+
+**Rejected.** Waiting for the aborted queries inside the allocation: they need the same threads to end. Protecting every sort that
+emits: the sort below a `max()` delivers nothing, and would keep its space from the queries that do.
+
+**Cost.** Two optional fields in the start message. A limit can be exceeded until the aborted queries have ended. Speed was not measured.
+If unrepeatable results alone fill a limit, one of them is still restarted and may fail.
+
+**Tests.** `SpillSpaceTest`, `MemoryArbiterTest.aQueryThatIsNotRestartableTakesTheMemoryOfAnother`.

@@ -1,0 +1,119 @@
+package dev.zaffre.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Queries whose images or strings are large in relation to the limits of their worker. */
+@Timeout(180)
+class SmallWorkerMemoryTest {
+    private static final long MEMBER_COUNT = 300_000;
+
+    @TempDir
+    static Path dataDirectory;
+
+    private static TestCluster cluster;
+    private static ZaffreClient client;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path stateDirectory) throws SQLException {
+        Map<String, String> statementsByTable = Map.of(
+                "members",
+                "SELECT i AS id, md5(i::text) AS token FROM range(300000) r(i)",
+                "visits",
+                "SELECT i AS id, md5(i::text) AS token FROM range(700000) r(i)",
+                "events",
+                "SELECT repeat('page_view ', 9) || i AS payload FROM range(60000) r(i)",
+                "manuals",
+                "SELECT i AS id, repeat('abcdefgh', 25000) || i AS body FROM range(20) r(i)",
+                "excerpts",
+                "SELECT i AS id, i % 20 AS manual_id, i % 8 + 1 AS char_index FROM range(8000) r(i)");
+        for (Map.Entry<String, String> table : statementsByTable.entrySet()) {
+            DuckDb.writeParquet(dataDirectory.resolve(table.getKey() + "/0.parquet"), table.getValue());
+        }
+        for (int firstId = 0; firstId < 1500; firstId += 100) {
+            DuckDb.writeParquet(
+                    dataDirectory.resolve("documents/" + firstId + ".parquet"),
+                    "SELECT i AS id, i %% 2 AS kind, repeat('abcdefgh', 6000) || i AS body FROM range(%d, %d) r(i)"
+                            .formatted(firstId, firstId + 100));
+        }
+        cluster = TestCluster.start(
+                dataDirectory,
+                stateDirectory,
+                1,
+                List.of(),
+                Map.of("worker.memory_limit", "40MB", "worker.cache_limit", "8MB"));
+        client = cluster.createClient();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void queriesWaitForTheSubqueryImagesOfOthers() throws Exception {
+        String sql =
+                "SELECT count(*) - %1$d FROM visits WHERE token NOT IN (SELECT lower(token) FROM members WHERE id >= %1$d)";
+        List<Callable<Long>> clients = LongStream.range(0, 6)
+                .<Callable<Long>>mapToObj(index -> () -> QueryRows.fetchCount(client, sql.formatted(index)))
+                .toList();
+        assertThat(QueryRows.runConcurrently(clients)).containsOnly(700_000 - MEMBER_COUNT);
+    }
+
+    @Test
+    void joinsWhoseImagesFitOnlySeparatelyRunPartitioned(@TempDir Path stateDirectory) throws IOException {
+        String join =
+                " JOIN (SELECT lower(token) AS t FROM visits WHERE (id + %1$d) * 0 = 0) m%1$d ON m%1$d.t = v.token";
+        String sql = "SELECT count(*) FROM visits v"
+                + LongStream.range(0, 4).mapToObj(join::formatted).collect(Collectors.joining());
+        try (TestCluster largerCluster = TestCluster.start(
+                        dataDirectory, stateDirectory, 1, List.of(), Map.of("worker.memory_limit", "110MB"));
+                ZaffreClient largerClient = largerCluster.createClient()) {
+            assertThat(QueryRows.fetchAll(largerClient, "EXPLAIN " + sql))
+                    .noneMatch(line -> line.contains("PartitionedJoin"));
+            assertThat(QueryRows.fetchCount(largerClient, sql)).isEqualTo(700_000);
+        }
+    }
+
+    @Test
+    void aCachedChunkMayExpandBeyondTheCacheLimit() throws IOException {
+        for (int execution = 0; execution < 20; execution++) {
+            String sql = "SELECT count(*) FROM events WHERE payload LIKE '%%%02d'".formatted(10 + execution);
+            assertThat(QueryRows.fetchCount(client, sql)).isEqualTo(600);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            JOIN manuals d ON r.manual_id = d.id           | 1000
+            JOIN documents d ON r.id = d.id                | 188
+            LEFT JOIN documents d ON r.id = d.id           | 188
+            JOIN documents d ON r.id = d.kind              | 750
+            LEFT JOIN documents d ON r.id - 4000 = d.kind  | 750
+            """)
+    void aJoinDecompressesFewLongStringsAtOnce(String join, long expectedCount) throws IOException {
+        String sql =
+                "SELECT count(CASE WHEN substring(d.body, r.char_index, 2) = 'ab' THEN 1 END) FROM excerpts r " + join;
+        assertThat(QueryRows.fetchCount(client, sql)).isEqualTo(expectedCount);
+    }
+}
