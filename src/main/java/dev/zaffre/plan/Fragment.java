@@ -39,6 +39,10 @@ public record Fragment(
         return root instanceof PlanNode.CompressStrings;
     }
 
+    public Fragment withRoot(PlanNode newRoot) {
+        return new Fragment(id, newRoot, placement, output, estimatedInputRowCount, requiredWorkerId);
+    }
+
     public PlanNode getSource() {
         return listSteps().getFirst();
     }

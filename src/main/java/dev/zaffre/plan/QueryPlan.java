@@ -41,6 +41,11 @@ public record QueryPlan(
         return analyzedPlan == null ? this : analyzedPlan;
     }
 
+    public QueryPlan withParts(List<ImageSpec> newImages, List<Fragment> newFragments) {
+        return new QueryPlan(
+                columns, newImages, newFragments, ordered, estimatedRowCount, estimatedRowSize, analyzedPlan);
+    }
+
     public Fragment getRoot() {
         return fragments.getLast();
     }

@@ -19,15 +19,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Loses workers at known points of a query's life. A small spool keeps the query running until the client reads on. */
 class RecoveryTest {
@@ -95,6 +103,62 @@ class RecoveryTest {
                 .as("%d rows, expected %d", actual.size(), expected.size())
                 .isTrue();
         waitUntilWorkersAreIdle();
+    }
+
+    /** The second value, if any, has all rows that the limits of the first can return. */
+    static Stream<Arguments> listUnorderedStatements() {
+        String sales = "SELECT sale_id, md5(CAST(sale_id AS VARCHAR)) AS hash FROM sales";
+        String filtered = sales + " WHERE product_id IN (SELECT product_id FROM sales GROUP BY 1 HAVING count(*) > 2)";
+        String union = "(%s WHERE sale_id %% 2 = 0 %s) UNION ALL (%s WHERE sale_id %% 2 = 1 %s)";
+        String window =
+                "SELECT *, row_number() OVER (PARTITION BY sale_id % 50 ORDER BY sale_id) FROM (" + sales + ") s";
+        return Stream.of(
+                Arguments.of(window, null),
+                Arguments.of(window + " LIMIT 400000", window),
+                Arguments.of(filtered + " LIMIT 250000", filtered),
+                Arguments.of(
+                        "SELECT upper(hash) FROM (" + sales + " LIMIT 400000) s",
+                        "SELECT upper(hash) FROM (" + sales + ") s"),
+                Arguments.of(union.formatted(sales, "LIMIT 200000 OFFSET 77", sales, "LIMIT 190000"), sales),
+                Arguments.of(
+                        IntStream.range(0, 70)
+                                .mapToObj(index -> sales + " WHERE sale_id % 140 = " + index)
+                                .collect(Collectors.joining(" UNION ALL ")),
+                        null),
+                Arguments.of(
+                        "SELECT s.*, t.tag FROM (" + sales
+                                + ") s JOIN (SELECT DISTINCT product_id AS tag FROM sales) t ON s.sale_id % 10000 = t.tag % 1000",
+                        null),
+                Arguments.of("SELECT s.*, t.amount FROM (" + sales + ") s JOIN sales t USING (sale_id)", null));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listUnorderedStatements")
+    void aPartlyDeliveredUnorderedResultResumes(String sql, String supersetSql) throws IOException {
+        Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
+        settings.put("planner.partitioned_join_rows", "100000");
+        startCluster(settings);
+        long expectedCount = QueryRows.fetchCount(client, "SELECT count(*) FROM (" + sql + ")");
+        Set<String> validRows = new HashSet<>(QueryRows.fetchAll(client, supersetSql == null ? sql : supersetSql));
+
+        List<String> rows = new ArrayList<>();
+        try (Query query = client.submit(QueryRequest.of(sql))) {
+            // One of the three workers holds the image of a subquery.
+            for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
+                QueryRows.appendPage(query, rows, 7_777);
+                cluster.stopNode("worker-" + workerIndex);
+                if (workerIndex < 2) {
+                    cluster.startWorker("worker-" + workerIndex);
+                }
+            }
+            QueryRows.appendRemainingPages(query, rows);
+            assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
+                    .isPositive();
+        }
+
+        assertThat(rows.stream().filter(validRows::remove).count())
+                .isEqualTo(rows.size())
+                .isEqualTo(expectedCount);
     }
 
     @Test

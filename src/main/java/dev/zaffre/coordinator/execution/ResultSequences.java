@@ -12,7 +12,9 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,14 @@ import org.jspecify.annotations.Nullable;
  * for each split of a fragment that keeps split order, and one for each other fragment. Any other result is one sequence.
  */
 final class ResultSequences {
+    /**
+     * The sequences that the limit of the fragment {@code fragmentId} applies to. Any rows satisfy it, so it applies to the rows
+     * of all attempts together: those from {@code startOffset} to before {@code endOffset} belong to the result.
+     */
+    record Group(int fragmentId, long startOffset, long endOffset) {
+        static final Group UNLIMITED = new Group(-1, 0, Long.MAX_VALUE);
+    }
+
     private final QueryPlan plan;
     private final boolean hasOnlyTableImages;
     private final BitSet splitOrderFragmentIds = new BitSet();
@@ -27,22 +37,37 @@ final class ResultSequences {
     /** The fragments that the root gathers; empty if the result is one sequence. */
     private final List<Fragment> inputs;
 
-    /** The root's limit on {@link #inputs}. Any rows satisfy it, so it applies to the rows of all attempts together. */
-    private final PlanNode.@Nullable Limit limit;
+    private final Map<Integer, Group> limitedGroupsByInputId = new HashMap<>();
 
     ResultSequences(QueryPlan plan) {
         this.plan = plan;
         hasOnlyTableImages = plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance);
-        inputs = listGatheredFragments(plan);
-        limit = !inputs.isEmpty() && plan.getRoot().root() instanceof PlanNode.Limit root ? root : null;
-        inputs.stream().filter(this::keepsSplitOrder).forEach(fragment -> splitOrderFragmentIds.set(fragment.id()));
+        inputs = plan.ordered() || plan.fragments().size() > ResultSources.MAX_FRAGMENT_COUNT
+                ? List.of()
+                : listGatheredFragments(plan.getRoot());
+        for (Fragment input : inputs) {
+            Fragment limiter = findLimit(plan.getRoot()) == null && limitsSplits(input) ? input : plan.getRoot();
+            PlanNode.Limit limit = findLimit(limiter);
+            if (limit != null) {
+                limitedGroupsByInputId.put(
+                        input.id(),
+                        new Group(limiter.id(), limit.offset(), LongMath.saturatedAdd(limit.offset(), limit.limit())));
+            }
+            splitOrderFragmentIds.set(input.id(), limiter.id() == input.id() || keepsSplitOrder(input, limit != null));
+        }
     }
 
     int getSequence(int sourceId) {
         if (inputs.isEmpty()) {
             return 0;
         }
-        return isSplit(sourceId) ? sourceId : ResultSources.getFragmentId(sourceId);
+        return isSplit(sourceId)
+                ? sourceId
+                : ResultSources.createSourceId(ResultSources.getFragmentId(sourceId), Batch.NO_SOURCE);
+    }
+
+    Group getGroup(int sequence) {
+        return limitedGroupsByInputId.getOrDefault(ResultSources.getFragmentId(sequence), Group.UNLIMITED);
     }
 
     /**
@@ -50,12 +75,10 @@ final class ResultSequences {
      * subquery may give other rows when it runs again, so that every spooled row has to be checked.
      */
     boolean completesSplit(FrameTag tag) {
-        return tag.endsSource() && !inputs.isEmpty() && limit == null && hasOnlyTableImages && isSplit(tag.sourceId());
-    }
-
-    /** Returns whether the rows of one sequence stay valid whatever a later attempt produces for the others. */
-    boolean areIndependent() {
-        return hasOnlyTableImages;
+        return tag.endsSource()
+                && hasOnlyTableImages
+                && isSplit(tag.sourceId())
+                && getGroup(tag.sourceId()).equals(Group.UNLIMITED);
     }
 
     /** Returns whether every attempt produces each sequence in the same order. */
@@ -66,33 +89,21 @@ final class ResultSequences {
     /** Returns whether every attempt also produces the same values, which a lookup store does not promise. */
     boolean hasRepeatableRows() {
         return hasRepeatableOrder()
-                && inputs.stream()
-                        .flatMap(input -> input.listSteps().stream())
+                && plan.fragments().stream()
+                        .flatMap(fragment -> fragment.listSteps().stream())
                         .noneMatch(PlanNode.LookupJoin.class::isInstance);
     }
 
-    /** Returns how many rows of the sequences precede the result. */
-    long getStartOffset() {
-        return limit == null ? 0 : limit.offset();
-    }
-
-    /** Returns after how many rows of the sequences the result ends. */
-    long getEndOffset() {
-        return limit == null ? Long.MAX_VALUE : LongMath.saturatedAdd(limit.offset(), limit.limit());
-    }
-
-    /** Returns {@code attemptPlan} with a root that also emits the rows before {@link #getStartOffset}. */
+    /** Returns {@code attemptPlan} with limits that also emit the rows before the start offset of their {@link Group}. */
     QueryPlan removeOffset(QueryPlan attemptPlan) {
-        if (limit == null) {
-            return attemptPlan;
-        }
         List<Fragment> fragments = new ArrayList<>(attemptPlan.fragments());
-        Fragment root = fragments.removeLast();
-        PlanNode step = new PlanNode.Limit(limit.input(), 0, getEndOffset());
-        fragments.add(
-                new Fragment(root.id(), step, root.placement(), root.output(), root.estimatedInputRowCount(), null));
-        return new QueryPlan(
-                plan.columns(), plan.images(), fragments, false, plan.estimatedRowCount(), plan.estimatedRowSize());
+        for (Group group : limitedGroupsByInputId.values()) {
+            Fragment limiter = fragments.get(group.fragmentId());
+            if (limiter.root() instanceof PlanNode.Limit limit) {
+                fragments.set(limiter.id(), limiter.withRoot(new PlanNode.Limit(limit.input(), 0, group.endOffset())));
+            }
+        }
+        return attemptPlan.withParts(attemptPlan.images(), fragments);
     }
 
     private boolean isSplit(int sourceId) {
@@ -100,12 +111,22 @@ final class ResultSequences {
                 && ResultSources.getSplitId(sourceId) != Batch.NO_SOURCE;
     }
 
-    private static List<Fragment> listGatheredFragments(QueryPlan plan) {
-        PlanNode root = plan.getRoot().root();
-        if (plan.ordered()
-                || plan.fragments().size() > ResultSources.MAX_FRAGMENT_COUNT
-                || !((root instanceof PlanNode.Limit step ? step.input() : root)
-                        instanceof PlanNode.RemoteSource source)) {
+    /** Returns the limit that only projections follow. They must not see the rows before an offset, on which they may fail. */
+    private static PlanNode.@Nullable Limit findLimit(Fragment fragment) {
+        PlanNode step = fragment.root();
+        while (step instanceof PlanNode.Project project && project.filter() == null) {
+            step = project.input();
+        }
+        return step instanceof PlanNode.Limit limit
+                        && (limit.offset() == 0 || fragment.root() instanceof PlanNode.Limit)
+                ? limit
+                : null;
+    }
+
+    /** Returns the producers of {@code consumer} if it only gathers their rows, up to a limit, and otherwise none. */
+    private List<Fragment> listGatheredFragments(Fragment consumer) {
+        PlanNode.Limit limit = findLimit(consumer);
+        if (!((limit == null ? consumer.root() : limit.input()) instanceof PlanNode.RemoteSource source)) {
             return List.of();
         }
         List<Fragment> fragments =
@@ -115,12 +136,20 @@ final class ResultSequences {
                 : List.of();
     }
 
+    /** Returns whether {@code fragment} only limits the splits of one scan. Those of several scans would have the same ids. */
+    private boolean limitsSplits(Fragment fragment) {
+        List<Fragment> producers = listGatheredFragments(fragment);
+        return findLimit(fragment) != null
+                && producers.size() == 1
+                && keepsSplitOrder(producers.getFirst(), /* isLimited= */ true);
+    }
+
     /** Returns whether each row of {@code fragment} comes from one split, in an order that depends on that split alone. */
-    private boolean keepsSplitOrder(Fragment fragment) {
+    private static boolean keepsSplitOrder(Fragment fragment, boolean isLimited) {
         return fragment.listSteps().stream().allMatch(step -> switch (step) {
             case PlanNode.Scan _, PlanNode.Project _, PlanNode.LookupJoin _ -> true;
             case PlanNode.BroadcastJoin join -> join.joinType() != JoinType.MATCHED_ROWS;
-            case PlanNode.Limit _ -> limit != null;
+            case PlanNode.Limit _ -> isLimited;
             default -> false;
         });
     }

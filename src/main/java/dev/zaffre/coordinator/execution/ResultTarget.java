@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.QueryPlan;
@@ -11,6 +12,14 @@ interface ResultTarget {
     /** Returns the plan whose rows this target expects for {@code attemptPlan}. */
     default QueryPlan adaptPlan(QueryPlan attemptPlan) {
         return attemptPlan;
+    }
+
+    /** Records the images, by id, that the next attempt reads. */
+    default void recordImages(Map<Integer, ImageDescriptor> descriptors) {}
+
+    /** Returns whether the last attempt has added rows to the result, or has waited for its client. */
+    default boolean hasProgressed() {
+        return false;
     }
 
     /** Opens the sink of an attempt's root task. */

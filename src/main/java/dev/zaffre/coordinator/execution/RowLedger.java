@@ -41,12 +41,6 @@ final class RowLedger {
         spooled.remove(sequence);
     }
 
-    void clear() {
-        totalRowCount = 0;
-        spooled.clear();
-        toDrop.clear();
-    }
-
     void beginResume() {
         toDrop.clear();
         toDrop.putAll(spooled);

@@ -1,10 +1,12 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.execution.ResultSequences.Group;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.ResultSources;
@@ -13,13 +15,19 @@ import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a client's result to the spool. A new attempt restarts it if it can, and otherwise resumes it exactly. */
@@ -34,9 +42,13 @@ final class SpoolTarget implements ResultTarget {
     private final MemoryShortage memoryShortage;
     private final ResultSequences sequences;
 
-    private final RowLedger ledger = new RowLedger();
+    /** The distinct contents of the subqueries' images in the attempts that have spooled rows. */
+    private final Set<List<Long>> subqueryHashes = new HashSet<>();
+
+    private final Map<Group, RowLedger> ledgersByGroup = new HashMap<>();
     private final Map<Integer, BitSet> completeSplitsByFragment = new HashMap<>();
     private volatile boolean hasRows;
+    private volatile boolean hasProgressed;
     private volatile boolean complete;
     private volatile boolean expectsPrefix;
     private volatile boolean hasPrefix;
@@ -55,6 +67,21 @@ final class SpoolTarget implements ResultTarget {
     }
 
     @Override
+    public void recordImages(Map<Integer, ImageDescriptor> descriptors) {
+        subqueryHashes.add(plan.images().stream()
+                .filter(ImageSpec.QueryImage.class::isInstance)
+                .flatMap(image -> Objects.requireNonNull(descriptors.get(image.id())).listSections().stream())
+                .flatMap(section -> Stream.of(
+                        section.id().contentHash(), (long) section.id().index().rowCount()))
+                .toList());
+    }
+
+    @Override
+    public boolean hasProgressed() {
+        return hasProgressed;
+    }
+
+    @Override
     public FrameSink openSink(OperatorContext context) {
         return new Sink(context.getMemory());
     }
@@ -66,14 +93,16 @@ final class SpoolTarget implements ResultTarget {
 
     @Override
     public void prepareRetry() {
+        hasProgressed = false;
         if (writer.tryReset()) {
-            ledger.clear();
+            subqueryHashes.clear();
+            ledgersByGroup.clear();
             completeSplitsByFragment.clear();
             hasRows = false;
             hasPrefix = false;
             prefixRowCount = 0;
         } else {
-            ledger.beginResume();
+            ledgersByGroup.values().forEach(RowLedger::beginResume);
         }
     }
 
@@ -103,6 +132,10 @@ final class SpoolTarget implements ResultTarget {
         return completeSplitsByFragment;
     }
 
+    private RowLedger getLedger(int sequence) {
+        return ledgersByGroup.computeIfAbsent(sequences.getGroup(sequence), _ -> new RowLedger());
+    }
+
     private final class Sink implements FrameSink {
         private final MemoryContext memory;
         private final RowHasher hasher = new RowHasher();
@@ -121,10 +154,12 @@ final class SpoolTarget implements ResultTarget {
         public void write(Buffer frame, FrameTag tag) {
             lastWriteNanos = System.nanoTime();
             int sequence = sequences.getSequence(tag.sourceId());
+            Group group = sequences.getGroup(sequence);
+            RowLedger ledger = getLedger(sequence);
             int repeatedCount = (int) Math.min(tag.rowCount(), ledger.countRowsToDrop(sequence));
             int newCount = tag.rowCount() - repeatedCount;
-            int startRow = repeatedCount + Math.clamp(sequences.getStartOffset() - ledger.getRowCount(), 0, newCount);
-            int endRow = repeatedCount + Math.clamp(sequences.getEndOffset() - ledger.getRowCount(), 0, newCount);
+            int startRow = repeatedCount + Math.clamp(group.startOffset() - ledger.getRowCount(), 0, newCount);
+            int endRow = repeatedCount + Math.clamp(group.endOffset() - ledger.getRowCount(), 0, newCount);
             if (newCount == 0) {
                 ledger.recordDropped(sequence, repeatedCount, tag.rowHash());
             } else if (endRow - startRow == tag.rowCount()) {
@@ -149,13 +184,16 @@ final class SpoolTarget implements ResultTarget {
 
         @Override
         public void finish(SplitCoverage coverage) {
-            // An attempt that satisfies the limit may have taken its rows from other sequences.
-            if (ledger.getRowCount() < sequences.getEndOffset() || !sequences.areIndependent()) {
-                ledger.checkAllDropped();
+            long expectedCount = prefixRowCount;
+            for (Map.Entry<Group, RowLedger> entry : ledgersByGroup.entrySet()) {
+                Group group = entry.getKey();
+                long rowCount = entry.getValue().getRowCount();
+                // An attempt that satisfies the limit may have taken its rows from other sequences.
+                if (rowCount < group.endOffset() || subqueryHashes.size() > 1) {
+                    entry.getValue().checkAllDropped();
+                }
+                expectedCount += Math.clamp(rowCount, group.startOffset(), group.endOffset()) - group.startOffset();
             }
-            long expectedCount = prefixRowCount
-                    + Math.clamp(ledger.getRowCount(), sequences.getStartOffset(), sequences.getEndOffset())
-                    - sequences.getStartOffset();
             long appendedCount = writer.getAppendedRowCount();
             if (appendedCount != expectedCount) {
                 // The counts also differ for a result that has failed, which keeps its own error.
@@ -164,7 +202,7 @@ final class SpoolTarget implements ResultTarget {
                         "The spool received %d rows instead of %d".formatted(appendedCount, expectedCount)));
             } else if (expectsPrefix && !hasPrefix) {
                 prefixRowCount = expectedCount;
-                ledger.clear();
+                ledgersByGroup.clear();
                 hasPrefix = true;
                 return;
             }
@@ -175,6 +213,7 @@ final class SpoolTarget implements ResultTarget {
         @Override
         public @Nullable CompletableFuture<?> flush() {
             CompletableFuture<?> blocker = complete ? null : writer.getBlocker();
+            hasProgressed = hasProgressed || blocker != null;
             if (blocker != null && tryPrepareSuspension()) {
                 throw new SuspensionException();
             }
@@ -203,12 +242,13 @@ final class SpoolTarget implements ResultTarget {
 
         private void recordRows(int sequence, Batch rows) {
             if (rows.rowCount() > 0) {
-                ledger.recordSpooled(sequence, rows.rowCount(), hasher.sumHashes(rows));
+                getLedger(sequence).recordSpooled(sequence, rows.rowCount(), hasher.sumHashes(rows));
             }
         }
 
         private void append(Buffer frame) {
             hasRows = true;
+            hasProgressed = true;
             writer.append(frame);
         }
     }

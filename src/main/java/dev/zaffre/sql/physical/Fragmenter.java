@@ -87,8 +87,15 @@ public final class Fragmenter {
 
     /** Returns the plan that emits {@code outputs} of {@code root} under {@code names}. Call it once. */
     public QueryPlan createPlan(Relation root, List<ColumnReference> outputs, List<String> names) {
+        RowStream rows = RepeatableOrder.mergePartitions(
+                builder, plan(root, outputs).select(outputs), estimator.estimateRowCount(root));
+        return RepeatableOrder.sortSubqueries(buildPlan(root, rows, names));
+    }
+
+    private QueryPlan buildPlan(Relation root, RowStream rows, List<String> names) {
+        List<ColumnReference> outputs = rows.layout();
         return builder.build(
-                plan(root, outputs).select(outputs),
+                rows,
                 IntStream.range(0, outputs.size())
                         .mapToObj(index ->
                                 new Column(names.get(index), outputs.get(index).type()))
@@ -99,13 +106,11 @@ public final class Fragmenter {
 
     /** Returns the separate plan of a query image. */
     QueryPlan createNestedPlan(Relation root, List<ColumnReference> outputs) {
-        return new Fragmenter(columns, estimator, uniqueKeys, options, builder.createNested(), true)
-                .createPlan(
-                        root,
-                        outputs,
-                        outputs.stream()
-                                .map(column -> "column" + column.index())
-                                .toList());
+        Fragmenter nested = new Fragmenter(columns, estimator, uniqueKeys, options, builder.createNested(), true);
+        return nested.buildPlan(
+                root,
+                nested.plan(root, outputs).select(outputs),
+                outputs.stream().map(column -> "column" + column.index()).toList());
     }
 
     /** Returns the rows of {@code relation} with the {@code required} columns, in any order. */

@@ -3,12 +3,16 @@ package dev.zaffre.coordinator.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.broadcast.ImageDescriptor;
+import dev.zaffre.broadcast.SectionDescriptor;
+import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.FinalFailure;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
@@ -20,6 +24,7 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
@@ -29,6 +34,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -86,6 +92,48 @@ class SpoolTargetTest {
         assertThat(writer.values)
                 .doesNotHaveDuplicates()
                 .hasSize(Math.clamp(SPLIT_COUNT * ROWS_PER_SPLIT - offset, 0, limit));
+    }
+
+    @Property(tries = 2)
+    void aLimitTakesRowsFromOtherSplitsOnlyIfItsSubqueryIsUnchanged(@ForAll boolean isUnchanged) {
+        QueryPlan unlimited = createPlan(false);
+        List<Fragment> fragments = new ArrayList<>(unlimited.fragments());
+        Fragment root = fragments.removeLast();
+        fragments.add(root.withRoot(new PlanNode.Limit(root.root(), 0, 3)));
+        QueryPlan plan = unlimited.withParts(List.of(new ImageSpec.QueryImage(0, unlimited, List.of())), fragments);
+        SpoolTarget target = new SpoolTarget(plan, writer, new MemoryShortage());
+        target.recordImages(createImages(1));
+        writeFrame(openSink(target), ResultSources.createSourceId(0, 0), List.of(1L), false);
+        writer.hasDelivered = true;
+        target.prepareRetry();
+
+        target.recordImages(createImages(isUnchanged ? 1 : 2));
+        FrameSink sink = openSink(target);
+        writeFrame(sink, ResultSources.createSourceId(0, 1), List.of(5L, 6L, 7L), false);
+
+        if (isUnchanged) {
+            sink.finish(SplitCoverage.NONE);
+            assertThat(writer.values).containsExactly(1L, 5L, 6L);
+        } else {
+            assertThatThrownBy(() -> sink.finish(SplitCoverage.NONE)).isInstanceOf(FinalFailure.class);
+        }
+    }
+
+    private static Map<Integer, ImageDescriptor> createImages(long contentHash) {
+        NodeAddress address = new NodeAddress("127.0.0.1", 1);
+        SectionId id = new SectionId(
+                "image",
+                false,
+                new SectionId.IndexSummary(0, 1, true, true),
+                SectionId.INDEX_NAME,
+                null,
+                contentHash,
+                0,
+                null);
+        return Map.of(
+                0,
+                new ImageDescriptor(
+                        List.of(), List.of(), new SectionDescriptor(id, address, null), address, List.of()));
     }
 
     @Example

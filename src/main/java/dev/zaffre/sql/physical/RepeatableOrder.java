@@ -1,0 +1,123 @@
+package dev.zaffre.sql.physical;
+
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Sorts rows whose order would depend on timing or on the number of workers, so that an unordered result can resume after a
+ * worker's loss. The keys are all columns, so tied rows are equal.
+ */
+final class RepeatableOrder {
+    /** A smaller result is spooled at once. */
+    static final double MIN_ROW_COUNT = 10_000;
+
+    /** Twice the largest supported result. A client reads only the start of a larger one, which must not wait for a sort. */
+    private static final double MAX_ROW_COUNT = 100_000_000;
+
+    private RepeatableOrder() {}
+
+    /** Merges the tasks of each partitioned window or join in {@code rows}, of which there are an estimated {@code rowCount}. */
+    static RowStream mergePartitions(PlanBuilder builder, RowStream rows, double rowCount) {
+        if (rowCount <= MIN_ROW_COUNT
+                || rowCount > MAX_ROW_COUNT
+                || rows.layout().isEmpty()
+                || rows.chains().stream().noneMatch(RepeatableOrder::needsMerge)) {
+            return rows;
+        }
+        List<RowStream> branches = new ArrayList<>();
+        for (RowStream.Chain chain : rows.chains()) {
+            RowStream branch = RowStream.start(chain.node(), chain.placement(), chain.inputRowCount(), rows.layout());
+            if (needsMerge(chain)) {
+                PlanNode.Sort sort = createSort(chain.node());
+                branch = builder.exchange(
+                        branch.append(_ -> sort, rows.layout()),
+                        new Output.Merge(sort.order()),
+                        Placement.ROOT,
+                        rowCount);
+            }
+            branches.add(branch);
+        }
+        return RowStream.unite(branches, rows.layout());
+    }
+
+    /** Returns {@code plan} with a sort in each subquery whose image a resumed result needs in the same order. */
+    static QueryPlan sortSubqueries(QueryPlan plan) {
+        if (plan.ordered() || plan.estimatedRowCount() <= MIN_ROW_COUNT) {
+            return plan;
+        }
+        Set<Integer> imageIds = new HashSet<>();
+        collectImageIds(plan, plan.getRoot(), /* hasLimitedConsumer= */ false, imageIds);
+        List<ImageSpec> images = plan.images().stream()
+                .map(spec -> spec instanceof ImageSpec.QueryImage image && imageIds.contains(image.id())
+                        ? new ImageSpec.QueryImage(
+                                image.id(), sortResult(image.plan()), image.keys(), image.isSnapshot())
+                        : spec)
+                .toList();
+        return plan.withParts(images, plan.fragments());
+    }
+
+    private static boolean needsMerge(RowStream.Chain chain) {
+        return chain.placement() == Placement.PARTITIONED
+                && chain.node().listSteps().stream()
+                        .anyMatch(step -> step instanceof PlanNode.Window || step instanceof PlanNode.PartitionedJoin);
+    }
+
+    /** Below a limit, every image counts, because a limit resumes only with identical images. */
+    private static void collectImageIds(
+            QueryPlan plan, Fragment fragment, boolean hasLimitedConsumer, Set<Integer> imageIds) {
+        boolean isLimited = hasLimitedConsumer;
+        for (PlanNode step : fragment.listSteps().reversed()) {
+            switch (step) {
+                case PlanNode.Aggregate _, PlanNode.Sort _ -> {
+                    return;
+                }
+                case PlanNode.Limit _ -> isLimited = true;
+                case PlanNode.ImageRows rows -> imageIds.add(rows.imageId());
+                case PlanNode.BroadcastJoin join -> {
+                    if (isLimited || !join.buildOutputs().isEmpty()) {
+                        imageIds.add(join.imageId());
+                    }
+                }
+                case PlanNode.RemoteSource source -> {
+                    for (int fragmentId : source.fragmentIds()) {
+                        collectImageIds(plan, plan.fragments().get(fragmentId), isLimited, imageIds);
+                    }
+                }
+                default -> {}
+            }
+        }
+    }
+
+    private static QueryPlan sortResult(QueryPlan plan) {
+        Fragment root = plan.getRoot();
+        if (plan.ordered() || !plan.requiresWorkers() || plan.columns().isEmpty()) {
+            return plan;
+        }
+        List<Fragment> fragments = new ArrayList<>(plan.fragments());
+        fragments.set(root.id(), root.withRoot(createSort(root.root())));
+        return plan.withParts(plan.images(), List.copyOf(fragments));
+    }
+
+    /** Strings come last, because they compare slowest. */
+    private static PlanNode.Sort createSort(PlanNode input) {
+        List<Type> types = input.getOutputTypes();
+        List<Integer> keys = IntStream.range(0, types.size())
+                .boxed()
+                .sorted(Comparator.comparing(index -> types.get(index).getLayout() == Layout.STRING))
+                .toList();
+        return new PlanNode.Sort(input, SortKey.listAscending(keys), Long.MAX_VALUE);
+    }
+}
