@@ -136,7 +136,7 @@ class RecoveryTest {
     @MethodSource("listUnorderedStatements")
     void aPartlyDeliveredUnorderedResultResumes(String sql, String supersetSql) throws IOException {
         Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
-        settings.put("planner.partitioned_join_rows", "100000");
+        settings.put("planner.partitioned_join_rows", "10000");
         startCluster(settings);
         long expectedCount = QueryRows.fetchCount(client, "SELECT count(*) FROM (" + sql + ")");
         Set<String> validRows = new HashSet<>(QueryRows.fetchAll(client, supersetSql == null ? sql : supersetSql));

@@ -132,6 +132,10 @@ final class SpoolTarget implements ResultTarget {
         return completeSplitsByFragment;
     }
 
+    private boolean hasUnchangedImages() {
+        return subqueryHashes.size() == 1 || plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance);
+    }
+
     private RowLedger getLedger(int sequence) {
         return ledgersByGroup.computeIfAbsent(sequences.getGroup(sequence), _ -> new RowLedger());
     }
@@ -189,7 +193,7 @@ final class SpoolTarget implements ResultTarget {
                 Group group = entry.getKey();
                 long rowCount = entry.getValue().getRowCount();
                 // An attempt that satisfies the limit may have taken its rows from other sequences.
-                if (rowCount < group.endOffset() || subqueryHashes.size() > 1) {
+                if (rowCount < group.endOffset() || !hasUnchangedImages()) {
                     entry.getValue().checkAllDropped();
                 }
                 expectedCount += Math.clamp(rowCount, group.startOffset(), group.endOffset()) - group.startOffset();
