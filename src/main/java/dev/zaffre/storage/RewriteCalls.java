@@ -13,12 +13,14 @@ import dev.zaffre.storage.manifest.FileSample;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
+import dev.zaffre.transport.LinkProbe;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Has workers rewrite files of a table, and replicates the new files. Its methods block. Thread-safe. */
@@ -63,24 +65,53 @@ final class RewriteCalls {
         ZaffreException failure =
                 new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No live worker has a copy of " + last.name());
         Set<String> unresponsiveIds = holdings.listUnresponsiveWorkerIds();
-        for (Worker holder : listHolders(request.inputs(), unresponsiveIds)) {
+        int replicaCount = last.workerIds().size();
+        List<Worker> holders = listHolders(request.inputs(), unresponsiveIds);
+        for (Worker holder : holders) {
             try {
                 Outputs outputs = workerCalls
                         .callWorkers(List.of(holder), FileRewriter.REWRITE_FILES, _ -> request)
                         .getFirst();
                 List<Manifest.Entry> assigned =
                         Lists.transform(outputs.entries(), entry -> entry.withWorkerIds(last.workerIds()));
+                List<Worker> targets = preferResponsive(workers, replicaCount);
+                if (!assigned.isEmpty() && hasBrokenLink(holder, targets, last.workerIds())) {
+                    List<Worker> connected = listConnectedWorkers(holder, targets);
+                    if (connected.size() >= replicaCount) {
+                        targets = connected;
+                    } else if (!holder.equals(holders.getLast())) {
+                        continue;
+                    }
+                }
                 return new Outputs(
                         outputs.isUnchanged(),
-                        workerCalls.storeReplicas(
-                                assigned,
-                                preferResponsive(workers, last.workerIds().size()),
-                                _ -> listSources(holder, unresponsiveIds)));
+                        workerCalls.storeReplicas(assigned, targets, _ -> listSources(holder, unresponsiveIds)));
             } catch (ZaffreException e) {
                 failure = e;
             }
         }
         throw failure;
+    }
+
+    /** A probe finds a partition sooner than a copy, which takes 10 s to fail and does not tell which end is cut off. */
+    private static boolean hasBrokenLink(Worker source, List<Worker> workers, List<String> assignedIds) {
+        List<Worker> receivers = workers.stream()
+                .filter(worker -> assignedIds.contains(worker.id()))
+                .toList();
+        return listConnectedWorkers(source, receivers).size() < receivers.size();
+    }
+
+    /** Returns {@code workers} without those that report that they cannot reach {@code source}. */
+    private static List<Worker> listConnectedWorkers(Worker source, List<Worker> workers) {
+        List<CompletableFuture<Boolean>> probes = workers.stream()
+                .map(worker -> LinkProbe.probeLink(
+                                worker.connection(), source.report().address())
+                        .exceptionally(_ -> true))
+                .toList();
+        return IntStream.range(0, workers.size())
+                .filter(index -> probes.get(index).join())
+                .mapToObj(workers::get)
+                .toList();
     }
 
     private List<Worker> preferResponsive(List<Worker> workers, int replicaCount) {

@@ -11,6 +11,7 @@ import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.ControlMessages.WorkerIndexes;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.LinkProbe;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import io.netty.buffer.ByteBufUtil;
@@ -35,6 +36,7 @@ final class AttemptRegistry {
     AttemptRegistry(TaskServices services) {
         this.services = services;
         Transport transport = services.transport();
+        LinkProbe.registerHandlers(transport);
         transport.registerHandler(
                 ControlMessages.START,
                 (parent, start, payload) -> startAttempt(parent, start, ByteBufUtil.getBytes(payload))

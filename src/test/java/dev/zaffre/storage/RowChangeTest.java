@@ -5,6 +5,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Append;
 import dev.zaffre.storage.TableAdministration.Deletion;
@@ -12,6 +13,8 @@ import dev.zaffre.storage.TableAdministration.RowCounts;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.transport.LinkProbe;
+import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +73,26 @@ class RowChangeTest {
         assertThat(append(new Source(root.resolve("absent").toString(), false, 0), null, "again"))
                 .isEqualTo(REPEAT);
         assertThat(readIds()).hasSize(320).endsWith(308L, 308L, 309L, 309L);
+    }
+
+    @Test
+    void aDeleteNeitherCopiesFromNorToAWorkerThatIsCutOffFromTheOthers() {
+        NodeAddress isolatedAddress = cluster.getWorker("worker-1").transport().getAddress();
+        for (String workerId : StorageCluster.listWorkerIds(3)) {
+            Transport transport = cluster.getWorker(workerId).transport();
+            transport.registerSyncHandler(
+                    LinkProbe.PROBE_LINK,
+                    (_, peer) -> new LinkProbe.Result(peer.equals(isolatedAddress)
+                            == transport.getAddress().equals(isolatedAddress)));
+        }
+
+        assertThat(delete("id % 100 = 1")).isEqualTo(3);
+
+        assertThat(listFileIds())
+                .isNotEmpty()
+                .allSatisfy(fileId ->
+                        assertThat(cluster.getWriter().getHolders(fileId)).contains("worker-0", "worker-2"));
+        assertThat(readIds()).hasSize(297);
     }
 
     @Test

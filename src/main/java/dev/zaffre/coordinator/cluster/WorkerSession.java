@@ -4,10 +4,13 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.LinkProbe;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -18,7 +21,7 @@ public final class WorkerSession {
     /** Applied at each tick with a message. */
     private static final double DELAY_DECAY = 0.98;
 
-    private static final long BROKEN_LINK_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final Executor PROBE_DELAY = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
     private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(40);
     private static final long MIN_AGE_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -26,8 +29,8 @@ public final class WorkerSession {
     private final Join join;
     private final Predicate<String> isDrained;
     private final long joinedNanos = System.nanoTime();
-    /** The workers that this one recently could not exchange rows with, and when that was reported. */
-    private final Map<WorkerSession, Long> brokenLinks = new ConcurrentHashMap<>();
+    /** The workers that this one cannot exchange rows with. */
+    private final Set<WorkerSession> brokenLinks = ConcurrentHashMap.newKeySet();
 
     private long skippedNanos;
     private long silentNanos;
@@ -86,16 +89,35 @@ public final class WorkerSession {
 
     /** Returns whether the worker is neither lost nor cut off from other workers. */
     public boolean isResponsive() {
-        return !isLost()
-                && (brokenLinks.isEmpty() || brokenLinks.keySet().stream().noneMatch(this::isCauseOfBrokenLinkTo));
+        return !isLost() && (brokenLinks.isEmpty() || brokenLinks.stream().noneMatch(this::isCauseOfBrokenLinkTo));
     }
 
-    /** Records that two workers that both answer this coordinator cannot reach each other. One of them is then avoided. */
+    /** Records that two workers that both answer this coordinator cannot reach each other. One of them is avoided until a probe succeeds. */
     public void recordBrokenLink(WorkerSession peer) {
         if (!peer.isLost() && !peer.equals(this)) {
-            brokenLinks.put(peer, System.nanoTime());
-            peer.brokenLinks.put(this, System.nanoTime());
+            peer.brokenLinks.add(this);
+            if (brokenLinks.add(peer)) {
+                PROBE_DELAY.execute(() -> probeLink(peer));
+            }
         }
+    }
+
+    private void probeLink(WorkerSession peer) {
+        var _ = LinkProbe.probeLink(connection, peer.getAddress())
+                .exceptionally(_ -> false)
+                .thenAccept(isReachable -> {
+                    if (isReachable || !connection.isOpen() || !brokenLinks.contains(peer)) {
+                        brokenLinks.remove(peer);
+                        peer.brokenLinks.remove(this);
+                    } else {
+                        PROBE_DELAY.execute(() -> probeLink(peer));
+                    }
+                });
+    }
+
+    /** Returns whether the worker was dropped without having announced a shutdown. */
+    public boolean hasEndedAbruptly() {
+        return !connection.isOpen() && !heartbeat.stopping();
     }
 
     public long getScanLatencyNanos() {
@@ -138,9 +160,7 @@ public final class WorkerSession {
 
     /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected. */
     void checkSilence(Duration silence, Duration timeout) {
-        brokenLinks
-                .entrySet()
-                .removeIf(link -> link.getKey().isLost() || System.nanoTime() - link.getValue() > BROKEN_LINK_NANOS);
+        brokenLinks.removeIf(WorkerSession::isLost);
         if (silence.isZero()) {
             // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
             recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));

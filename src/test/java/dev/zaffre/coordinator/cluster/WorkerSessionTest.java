@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.testing.Polling;
+import dev.zaffre.transport.LinkProbe;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,20 @@ class WorkerSessionTest {
 
         workers.get(0).recordBrokenLink(workers.get(2));
         assertThat(Membership.preferHealthy(workers)).containsExactly(workers.get(1), workers.get(2));
+    }
+
+    @Test
+    void aLinkIsBrokenUntilAProbeSucceeds() {
+        List<Integer> healthyCounts = new CopyOnWriteArrayList<>();
+        transports.getFirst().registerSyncHandler(LinkProbe.PROBE_LINK, (_, _) -> {
+            healthyCounts.add(Membership.preferHealthy(workers).size());
+            return new LinkProbe.Result(healthyCounts.size() > 1);
+        });
+
+        workers.get(0).recordBrokenLink(workers.get(1));
+
+        Polling.waitUntil("all workers are healthy", () -> workers.stream().allMatch(WorkerSession::isHealthy));
+        assertThat(healthyCounts).containsExactly(2, 2);
     }
 
     @Test
