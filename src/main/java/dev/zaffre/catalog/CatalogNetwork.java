@@ -2,10 +2,12 @@ package dev.zaffre.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.Transport;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,7 @@ final class CatalogNetwork {
             new MessageType<>("catalog.duplicate_id", DuplicateId.class);
 
     /** After a partition, a new connection works at once, while TCP retransmits on the old one ever more rarely. */
-    private static final int MAX_UNANSWERED_HEARTBEAT_COUNT = 30;
+    private static final Duration MIN_SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
     /** For this long after a node's message, a process with the same id and another address is ignored. */
     private static final long ID_RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -48,6 +50,7 @@ final class CatalogNetwork {
     private record Route(Connection connection, NodeAddress address, long receiptNanos) {}
 
     private final Transport transport;
+    private final long maxUnansweredCount;
     private final String ownId;
     private final List<NodeAddress> coordinatorAddresses;
     private final Set<Connection> coordinatorConnections = ConcurrentHashMap.newKeySet();
@@ -55,7 +58,10 @@ final class CatalogNetwork {
     private final Map<String, NodeAddress> addressesByNodeId = new ConcurrentHashMap<>();
     private final Map<String, Integer> unansweredHeartbeatCounts = new ConcurrentHashMap<>();
 
-    CatalogNetwork(Transport transport, List<NodeAddress> coordinatorAddresses) {
+    /** A worker's connection is also the lease on its queries, so a silent one stays open for more than {@code leaseTimeout}. */
+    CatalogNetwork(Transport transport, List<NodeAddress> coordinatorAddresses, Duration leaseTimeout) {
+        maxUnansweredCount = Comparators.max(MIN_SILENCE_TIMEOUT, leaseTimeout.plusSeconds(5))
+                .dividedBy(CatalogNode.TICK);
         this.transport = transport;
         this.coordinatorAddresses = coordinatorAddresses;
         ownId = transport.getSelf().nodeId();
@@ -95,9 +101,9 @@ final class CatalogNetwork {
             return;
         }
         if (envelope.body() instanceof Envelope.Heartbeat
-                && unansweredHeartbeatCounts.merge(nodeId, 1, Integer::sum) > MAX_UNANSWERED_HEARTBEAT_COUNT) {
+                && unansweredHeartbeatCounts.merge(nodeId, 1, Integer::sum) > maxUnansweredCount) {
             unansweredHeartbeatCounts.remove(nodeId);
-            connection.close("no response to " + MAX_UNANSWERED_HEARTBEAT_COUNT + " catalog heartbeats");
+            connection.close("no response to " + maxUnansweredCount + " catalog heartbeats");
         } else {
             connection.send(PACKET, createPacket(nodeId, envelope, participantIds));
         }

@@ -5,6 +5,7 @@ import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -51,7 +52,10 @@ public final class CatalogService implements AutoCloseable {
     public CatalogService(NodeOptions options, Transport transport, GroupFile file, boolean isCoordinator) {
         this.file = file;
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-        network = new CatalogNetwork(transport, isCoordinator ? options.coordinators() : List.of());
+        network = new CatalogNetwork(
+                transport,
+                isCoordinator ? options.coordinators() : List.of(),
+                options.configuration().get(TransportSettings.LEASE_TIMEOUT));
         Member self = new Member(
                 options.nodeId(),
                 transport.getSelf().incarnation(),

@@ -2,6 +2,7 @@ package dev.zaffre.dispatch;
 
 import dev.zaffre.common.Setting;
 import dev.zaffre.common.Units;
+import dev.zaffre.transport.TransportSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -23,10 +24,7 @@ public final class DispatchSettings {
             "cluster.suspicion_timeout",
             "Silence after which a worker's queries move to replicas, where that is safe.",
             "1s");
-    public static final Setting<Duration> LEASE_TIMEOUT = Setting.ofDuration(
-            "cluster.lease_timeout",
-            "Silence after which a coordinator and a worker drop each other and their shared queries.",
-            "10s");
+    public static final Setting<Duration> LEASE_TIMEOUT = TransportSettings.LEASE_TIMEOUT;
     public static final List<Setting<?>> ALL =
             List.of(BATCH_SIZE, SPILL_LIMIT, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT, LEASE_TIMEOUT);
 

@@ -23,6 +23,10 @@ public final class TransportSettings {
             "With more than exchange.fan_in workers, how long a message of a small query may wait to share a packet with others.",
             "10ms");
 
+    public static final Setting<Duration> LEASE_TIMEOUT = Setting.ofDuration(
+            "cluster.lease_timeout",
+            "Silence after which a coordinator and a worker drop each other and their shared queries.",
+            "10s");
     public static final Setting<Duration> HTTP_REQUEST_TIMEOUT = Setting.ofDuration(
             "http.request_timeout",
             "How long a client may take to send a request, from its first byte or from connecting.",
