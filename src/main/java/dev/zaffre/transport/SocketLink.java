@@ -79,7 +79,12 @@ final class SocketLink implements Link {
         isFlushScheduled.set(false);
         boolean shouldClose = isClosed;
         if (channel != null) {
-            writeFrames(channel);
+            try {
+                writeFrames(channel);
+            } catch (RuntimeException | OutOfMemoryError e) {
+                // The pipeline closes the connection, so that both ends fail their calls at once.
+                channel.pipeline().fireExceptionCaught(e);
+            }
             channel.flush();
             if (shouldClose) {
                 channel.close();

@@ -12,6 +12,8 @@ import dev.zaffre.testing.Polling;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -71,6 +73,23 @@ class TransportTest {
         assertThat(ByteBufUtil.getBytes(response.payload())).isEqualTo(bytes);
         assertThat(connection.getPeer()).isEqualTo(server.getSelf());
         response.payload().release();
+    }
+
+    @Test
+    void aFailedAllocationForAFrameClosesTheConnection() {
+        Connection connection = client.connect(server.getAddress());
+        ByteBuf payload = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 8, 8) {
+            @Override
+            public ByteBuf retainedSlice(int index, int length) {
+                throw new OutOfMemoryError("Cannot reserve direct buffer memory");
+            }
+        };
+
+        assertThat(connection.call(ECHO, new Text(""), payload.writeLong(1), Priority.BULK, Duration.ofHours(1)))
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .withMessageContaining("direct buffer memory");
+        assertThat(connection.isOpen()).isFalse();
     }
 
     @Test
