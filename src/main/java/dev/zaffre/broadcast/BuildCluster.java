@@ -2,6 +2,7 @@ package dev.zaffre.broadcast;
 
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Transport;
 import java.util.Collection;
@@ -43,7 +44,7 @@ record BuildCluster(Transport transport, PlanRunner runner, Supplier<List<LiveWo
 
     static boolean dependsOnBuilder(ZaffreException failure) {
         return failure instanceof BuilderFailure
-                || failure.getCode() == ErrorCode.WORKER_LOST
+                || (failure.getCode() == ErrorCode.WORKER_LOST && !(failure instanceof FinalFailure))
                 || failure.getCode() == ErrorCode.DISK_FULL;
     }
 }

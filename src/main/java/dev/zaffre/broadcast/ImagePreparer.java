@@ -127,6 +127,8 @@ final class ImagePreparer {
         TableImage spec = new TableImage(0, table.name(), table.version(), table.rowCount(), columns, keys);
         String imageId = SectionId.createImageId(table.name(), table.version(), keyNames);
         SharedImage image = imagesById.apply(imageId);
+        // The table may return to an earlier version, whose sections the workers have deleted.
+        image.invalidateLocations();
         prefetchImage(Futures.getResult(image.resolve(new SharedImage.Request(spec, runner, true))));
     }
 

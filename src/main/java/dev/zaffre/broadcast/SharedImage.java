@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedImage {
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
+    /** A later loss of a worker goes to the waiting queries, which time the outage and request the image again. */
+    private static final Duration MAX_LOSS_RETRY_TIME = Duration.ofSeconds(2);
     /** Bounds the connections of a search. A section that none of so many workers holds is cheaper to build again. */
     private static final int MAX_SEARCHED_WORKER_COUNT = 32;
 
@@ -87,13 +89,28 @@ final class SharedImage {
             }
             awaitedResolutions = findOrStartResolutions(request, missingNames);
         }
-        // The failure of a build that needed other columns says nothing about these.
+        // The failure of a build that needed other columns says nothing about these, unless it is an outage.
         return Futures.whenAllSucceed(awaitedResolutions.stream()
                         .map(resolution -> names.containsAll(resolution.sectionNames())
                                 ? resolution.future()
-                                : resolution.future().exceptionally(_ -> null))
+                                : resolution
+                                        .future()
+                                        .exceptionallyCompose(failure -> isWorkerLoss(failure)
+                                                ? resolution.future()
+                                                : CompletableFuture.completedFuture(null)))
                         .toList())
                 .thenCompose(_ -> resolve(request));
+    }
+
+    private static boolean isWorkerLoss(Throwable failure) {
+        ZaffreException cause = ZaffreException.from(failure);
+        return cause.getCode() == ErrorCode.WORKER_LOST && BuildCluster.dependsOnBuilder(cause);
+    }
+
+    /** Makes the next resolution ask the holders again. */
+    synchronized void invalidateLocations() {
+        locationsByName.forEach((name, location) -> formerHoldersByName.put(name, location.holder()));
+        locationsByName.clear();
     }
 
     synchronized Optional<SectionDescriptor> findSection(String name) {
@@ -179,6 +196,7 @@ final class SharedImage {
         String builderKey =
                 SectionId.getFamily(imageId) + (names.contains(SectionId.INDEX_NAME) ? "" : Collections.min(names));
         List<LiveWorker> failedBuilders = new ArrayList<>();
+        long startNanos = System.nanoTime();
         while (true) {
             LiveWorker builder = cluster.chooseBuilder(builderKey, failedBuilders);
             Set<LiveWorker> likelyHolders = takeFormerHolders(names);
@@ -200,7 +218,10 @@ final class SharedImage {
                 return;
             } catch (RuntimeException e) {
                 failedBuilders.add(builder);
-                if (!BuildCluster.shouldRetry(e, failedBuilders)) {
+                boolean isOutage = !request.background()
+                        && isWorkerLoss(e)
+                        && System.nanoTime() - startNanos > MAX_LOSS_RETRY_TIME.toNanos();
+                if (isOutage || !BuildCluster.shouldRetry(e, failedBuilders)) {
                     throw e;
                 }
             }

@@ -4,9 +4,13 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.broadcast.StoreCluster.Worker;
+import dev.zaffre.broadcast.cache.SectionId;
+import dev.zaffre.broadcast.cache.SectionProtocol;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -136,6 +140,35 @@ class TableChangeTest {
                 .mapToLong(section -> section.id().size())
                 .sum();
         waitUntil("only the new version is left", () -> worker.getGauge("mapped_bytes") == expectedBytes);
+    }
+
+    @Test
+    void anEarlierVersionWhoseSectionsAreGoneIsBuiltAgain() {
+        startCluster(Map.of("broadcast.retention", "0"), false);
+        NodeAddress source =
+                cluster.acquireDescriptor(table.createSpec(KEY)).index().source();
+        String imageId = SectionId.createImageId(TestTable.NAME, table.version(), List.of("c0"));
+        verifyJoins(createNextVersion());
+        waitUntil(
+                "the builder has deleted the first index",
+                () -> cluster
+                        .workers
+                        .getFirst()
+                        .transport()
+                        .connect(source)
+                        .call(
+                                SectionProtocol.LIST_SECTIONS,
+                                new SectionProtocol.ImageReference(imageId),
+                                Duration.ofMinutes(1))
+                        .join()
+                        .sections()
+                        .stream()
+                        .noneMatch(SectionId::isIndex));
+        long buildCount = cluster.sumMetric("builds");
+
+        cluster.prepareVersion(cluster.directory, table);
+
+        assertThat(cluster.sumMetric("builds")).isGreaterThan(buildCount);
     }
 
     private void startCluster(Map<String, String> settings, boolean hasLongText) {
