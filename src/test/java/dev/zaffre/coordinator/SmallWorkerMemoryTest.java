@@ -83,7 +83,7 @@ class SmallWorkerMemoryTest {
     @Test
     void joinsWhoseImagesFitOnlySeparatelyRunPartitioned(@TempDir Path stateDirectory) throws IOException {
         String join =
-                " JOIN (SELECT lower(token) AS t FROM visits WHERE (id + %1$d) * 0 = 0) m%1$d ON m%1$d.t = v.token";
+                " JOIN (SELECT lower(token) AS t FROM visits WHERE id <> %1$d AND id * 0 = 0) m%1$d ON m%1$d.t = v.token";
         String sql = "SELECT count(*) FROM visits v"
                 + LongStream.range(0, 4).mapToObj(join::formatted).collect(Collectors.joining());
         try (TestCluster largerCluster = TestCluster.start(
@@ -91,7 +91,7 @@ class SmallWorkerMemoryTest {
                 ZaffreClient largerClient = largerCluster.createClient()) {
             assertThat(QueryRows.fetchAll(largerClient, "EXPLAIN " + sql))
                     .noneMatch(line -> line.contains("PartitionedJoin"));
-            assertThat(QueryRows.fetchCount(largerClient, sql)).isEqualTo(700_000);
+            assertThat(QueryRows.fetchCount(largerClient, sql)).isEqualTo(700_000 - 4);
         }
     }
 

@@ -70,6 +70,14 @@ class LargeJoinTest {
         assertSameRows(sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"payload", "CASE WHEN id <> 5 THEN payload END"})
+    void inSubqueryThatProvesTooLargeIsPartitioned(String value) throws IOException, SQLException {
+        assertSameRows("""
+                SELECT CASE WHEN id %% 7 > 0 THEN payload END IN (SELECT %s FROM events WHERE id %% 3 > 0 AND id < 150000), count(*)
+                FROM events WHERE id < 5000 GROUP BY 1""".formatted(value));
+    }
+
     private static void assertSameRows(String sql) throws IOException, SQLException {
         QueryResult expected = oracle.runQuery(sql);
         assertThat(expected.rows()).isNotEmpty();

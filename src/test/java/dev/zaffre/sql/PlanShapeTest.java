@@ -200,6 +200,23 @@ class PlanShapeTest {
     }
 
     @Test
+    void existenceJoinsArePartitionedAfterAnImageProvedTooLarge() {
+        QueryPlanner planner = new QueryPlanner(new RetailCatalog(), Configuration.DEFAULTS, 1 << 10);
+        for (String condition : List.of(
+                "product_id IN (SELECT product_id FROM sales)",
+                "product_id NOT IN (SELECT product_id FROM sales)",
+                "EXISTS (SELECT 1 FROM sales s WHERE s.product_id = p.product_id)",
+                "NOT EXISTS (SELECT 1 FROM sales s WHERE s.product_id = p.product_id)")) {
+            QueryPlan plan =
+                    planner.planWithPartitionedJoins(new SqlStatement("SELECT * FROM product p WHERE " + condition));
+            assertThat(String.join("; ", describeShape(plan)))
+                    .as(condition)
+                    .contains("PartitionedJoin")
+                    .doesNotContain("ImageRows", "NULL_AWARE_MARK");
+        }
+    }
+
+    @Test
     void sideThatIsNotRepeatableIsEvaluatedOnce() {
         QueryPlan plan = plan(
                 "SELECT region, sale_id FROM store LEFT JOIN (SELECT * FROM sales LIMIT 99999) s USING (store_id)");

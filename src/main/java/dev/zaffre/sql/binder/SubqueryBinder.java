@@ -132,7 +132,9 @@ final class SubqueryBinder {
         Decomposition parts = Decomposition.of(removeDistinct(query));
         Scan lookup = parts.base() instanceof Scan scan && scan.table().lookupKey() != null ? scan : null;
         if (key != null && lookup == null && Decorrelator.findFreeIds(query).isEmpty()) {
-            return bindNullAwareMark(key, query);
+            return context.estimator.avoidsBroadcasts()
+                    ? bindPartitionableMark(comparison, key, query)
+                    : bindNullAwareMark(key, query);
         }
         boolean comparesLookupKey = key != null
                 && lookup != null
@@ -239,6 +241,16 @@ final class SubqueryBinder {
 
     private Expression testAnyRow(Relation query, Expression... conditions) {
         return bindExists(new Filter(query, Scalars.toConjuncts(and(List.of(conditions)))));
+    }
+
+    /** Equals {@link #bindNullAwareMark}, but the tests for NULL and for any row are subqueries of their own. */
+    private Expression bindPartitionableMark(Expression comparison, JoinKey key, Relation query) {
+        Relation rows = context.repeatability.makeRepeatable(query, List.of(comparison));
+        Expression isTrue = testAnyRow(rows, comparison);
+        Expression isUnknown = or(List.of(
+                and(List.of(test(ScalarFunction.IS_NULL, key.left()), bindExists(rows))),
+                testAnyRow(rows, test(ScalarFunction.IS_NULL, key.right()))));
+        return or(List.of(isTrue, and(List.of(isUnknown, NULL_BOOLEAN))));
     }
 
     private Expression bindNullAwareMark(JoinKey key, Relation query) {
