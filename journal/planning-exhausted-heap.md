@@ -11,7 +11,7 @@ delete's predicate, had no check.
 
 ## Fix
 
-`PlanningBudget` counts expression nodes, columns, folded strings and the text of `EXPLAIN` as they are created, and reserves them in
+`PlanningBudget` counts expression nodes, columns, folded strings, time formats and the text of `EXPLAIN` as they are created, and reserves them in
 `query.heap_limit`. Every plan is measured by `SizeCounter`, which stores nothing. The second planning runs on the thread of long
 statements, with the same limit.
 

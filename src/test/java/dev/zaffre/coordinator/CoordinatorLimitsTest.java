@@ -85,6 +85,13 @@ class CoordinatorLimitsTest {
     }
 
     @Test
+    void timeFormatsAreChargedDuringPlanning() {
+        assertPlanningExceedsLimit(
+                QueryRequest.of("SELECT to_char(DATE '2026-01-01' + id::int, repeat('-', 200000)) FROM notes"));
+        assertPlanningExceedsLimit(QueryRequest.of("SELECT to_date(note, repeat('-', 200000)) FROM notes"));
+    }
+
+    @Test
     void planWhoseEncodingExceedsHeapIsRefused() {
         QueryRows.assertFailure(
                 ErrorCode.MEMORY_LIMIT_EXCEEDED, () -> client.submit(createParameterRequest("SELECT", 2_000)));

@@ -11,6 +11,7 @@ import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import java.time.DayOfWeek;
 import java.time.Month;
@@ -29,10 +30,18 @@ final class TimeFormats {
             "A\\.[DM]\\.|A[DM]|B\\.C\\.|BC|CC|DAY|DY|D{1,3}|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IY{0,3}|J|MI|MM|MONTH|MON|MS|OF"
                     + "|P\\.M\\.|PM|Q|RM|S{4,5}|SS|TZ[HM]?|US|WW?|Y,YYY|Y{1,4}|[FT]M";
 
-    static final Pattern PART = Pattern.compile("(?<fillMode>FM|fm)?(?<pattern>(?:Day|Dy|Month|Mon|" + PATTERNS + "|"
-            + PATTERNS.toLowerCase(Locale.ROOT) + ")(?:TH|th|SP)?)|\"[^\"]*\"?|(?s:.)");
+    private static final Pattern PART = Pattern.compile("(?<fillMode>FM|fm)?(?<pattern>(?:Day|Dy|Month|Mon|" + PATTERNS
+            + "|" + PATTERNS.toLowerCase(Locale.ROOT) + ")(?:TH|th|SP)?)|\"[^\"]*\"?|(?s:.)");
+
+    /** Each character of a format may become an expression, or a part of the regular expression of each field. */
+    private static final long HEAP_BYTES_PER_CHARACTER = 512;
 
     private TimeFormats() {}
+
+    static Matcher matchParts(String format) {
+        PlanningBudget.chargeBytes(HEAP_BYTES_PER_CHARACTER * format.length());
+        return PART.matcher(format);
+    }
 
     static Expression bindFormat(Expression time, String format) {
         if (format.contains("\\")) {
@@ -42,7 +51,7 @@ final class TimeFormats {
         List<Expression> parts = new ArrayList<>();
         // The result is NULL for a NULL time, also if the format has no pattern.
         parts.add(choose(call(ScalarFunction.IS_NULL, BOOLEAN, time), new Literal(VARCHAR, null), toLiteral("")));
-        for (Matcher part = PART.matcher(format); part.find(); ) {
+        for (Matcher part = matchParts(format); part.find(); ) {
             String pattern = part.group("pattern");
             parts.add(
                     pattern == null

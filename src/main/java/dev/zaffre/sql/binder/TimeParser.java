@@ -34,7 +34,7 @@ final class TimeParser {
     private TimeParser(Expression text, String format) {
         this.text = text;
         this.format = format;
-        for (Matcher part = TimeFormats.PART.matcher(format); part.find(); ) {
+        for (Matcher part = TimeFormats.matchParts(format); part.find(); ) {
             patterns.add(Objects.toString(part.group("pattern"), "")
                     .toUpperCase(Locale.ROOT)
                     .replace("MONTH", "MON"));
