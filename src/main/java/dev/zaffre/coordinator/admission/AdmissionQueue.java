@@ -16,7 +16,14 @@ import org.jspecify.annotations.Nullable;
  * owner within its fair share of the soft limit does not wait for those above theirs, up to the hard limit. Thread-safe.
  */
 public final class AdmissionQueue {
+    /** A burst or a short stall says little about the rate, so an estimate is at most this multiple of an observed wait. */
+    private static final double MAX_EXTRAPOLATION_FACTOR = 3;
+
     private final @Nullable Duration permitTimeout;
+
+    /** The permits that have been granted after a wait. */
+    @GuardedBy("this")
+    private long dequeuedCount;
 
     @GuardedBy("this")
     private final FairQueue<Permit> waitingPermits = new FairQueue<>();
@@ -65,7 +72,7 @@ public final class AdmissionQueue {
         Permit permit;
         boolean isGranted;
         synchronized (this) {
-            permit = new Permit(owner.openAccount(demand));
+            permit = new Permit(owner.openAccount(demand), dequeuedCount);
             // Requests wait only while the soft limit is reached, so this overtakes none that has an equal claim.
             isGranted = grantedCount < getLimit(permit.account);
             if (isGranted) {
@@ -81,8 +88,8 @@ public final class AdmissionQueue {
     }
 
     /**
-     * Returns how long the oldest request has waited, or zero if {@code owner} would demand less than that request's owner:
-     * a backlog does not delay those that demand less.
+     * Returns the time to drain the queue at the rate that its oldest request has seen, and at least that request's wait. It
+     * is zero if {@code owner} would demand less than that request's owner: a backlog does not delay those that demand less.
      */
     synchronized Duration estimateWait(QueryOwner owner) {
         if (entriesByAge.isEmpty()) {
@@ -91,9 +98,12 @@ public final class AdmissionQueue {
         Permit oldest = entriesByAge.firstEntry().getKey();
         try (Account account = owner.openAccount(demand)) {
             account.setAmount(1);
+            double factor =
+                    (double) entriesByAge.size() / Math.max(1, dequeuedCount - oldest.initialDequeuedCount + softLimit);
             return getDemand(account) < getDemand(oldest.account)
                     ? Duration.ZERO
-                    : Duration.ofNanos(System.nanoTime() - oldest.requestNanos);
+                    : Duration.ofNanos((long) ((System.nanoTime() - oldest.requestNanos)
+                            * Math.clamp(factor, 1, MAX_EXTRAPOLATION_FACTOR)));
         }
     }
 
@@ -113,6 +123,7 @@ public final class AdmissionQueue {
         }
         Permit permit = waitingPermits.removeFirst();
         entriesByAge.remove(permit);
+        dequeuedCount++;
         grantedCount++;
         return permit;
     }
@@ -145,11 +156,13 @@ public final class AdmissionQueue {
     public final class Permit implements AutoCloseable {
         private final Account account;
         private final long concurrentCount;
+        private final long initialDequeuedCount;
         private final long requestNanos = System.nanoTime();
         private final CompletableFuture<Void> grant = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> release = new CompletableFuture<>();
 
-        private Permit(Account account) {
+        private Permit(Account account, long initialDequeuedCount) {
+            this.initialDequeuedCount = initialDequeuedCount;
             this.account = account;
             account.setAmount(1);
             concurrentCount = account.getApplicationAmount();

@@ -63,8 +63,9 @@ public final class ClassQueues {
         if (wait.compareTo(maxWait) > 0) {
             throw new ZaffreException(
                     ErrorCode.BUSY,
-                    "Admitted queries of this class have waited " + wait.toSeconds()
-                            + " s for the workers, which exceeds " + SchedulingSettings.MAX_QUEUE_WAIT.key());
+                    "A query of this class would wait " + wait.toSeconds()
+                            + " s for the workers, which exceeds its limit of " + maxWait.toSeconds() + " s from "
+                            + SchedulingSettings.MAX_QUEUE_WAIT.key());
         }
     }
 

@@ -14,6 +14,9 @@ import java.time.Duration;
 
 /** Classifies plans as interactive or batch, and assigns them to the queues of their class. Thread-safe. */
 final class AdmissionController {
+    /** An admitted interactive query must finish well within a client's usual timeout of a minute. */
+    private static final int INTERACTIVE_WAIT_DIVISOR = 4;
+
     private final QueryClassifier classifier = new QueryClassifier(System::nanoTime);
     private final MemoryShortage memoryShortage;
     private final ClassQueues interactiveQueues;
@@ -23,7 +26,11 @@ final class AdmissionController {
         this.memoryShortage = memoryShortage;
         Duration maxWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
         int smallCount = configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES);
-        interactiveQueues = new ClassQueues(smallCount, /* maxMultiplier= */ 2, Math.ceilDiv(smallCount, 3), maxWait);
+        interactiveQueues = new ClassQueues(
+                smallCount,
+                /* maxMultiplier= */ 2,
+                Math.ceilDiv(smallCount, 3),
+                maxWait.dividedBy(INTERACTIVE_WAIT_DIVISOR));
         batchQueues = new ClassQueues(
                 configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES),
                 /* maxMultiplier= */ 16,

@@ -47,7 +47,7 @@ public final class SchedulingSettings {
 
     public static final Setting<Duration> MAX_QUEUE_WAIT = Setting.ofDuration(
             "coordinator.max_queue_wait",
-            "While a query has waited this long to run, new queries of its class are BUSY, unless their user and application have fewer queries than its own.",
+            "The longest expected wait with which a batch query is admitted; a quarter of it for an interactive one. Users and applications with fewer queries than the owner of the backlog are exempt.",
             "1m");
 
     public static final Setting<HedgingMode> HEDGING = Setting.ofEnum(

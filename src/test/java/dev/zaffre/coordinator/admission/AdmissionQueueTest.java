@@ -87,6 +87,20 @@ class AdmissionQueueTest {
         assertThat(queue.estimateWait(ANN)).isPositive();
     }
 
+    @Test
+    void aGrowingBacklogIsExpectedToDelayANewQueryLongerThanTheOldestOne() throws InterruptedException {
+        queue.setLimits(1, 1);
+        requestPermits(ANN, 3);
+        Thread.sleep(200);
+        Duration oldestWait = queue.estimateWait(ANN);
+
+        requestPermits(ANN, 10);
+
+        assertThat(queue.estimateWait(ANN))
+                .isGreaterThanOrEqualTo(oldestWait.multipliedBy(5).dividedBy(4));
+        assertThat(oldestWait).isPositive();
+    }
+
     private List<Permit> requestPermits(QueryOwner owner, int count) {
         return Stream.generate(() -> queue.requestPermit(owner, 1)).limit(count).toList();
     }
