@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class AttemptRunner {
     private record Registration(AttemptGroup group, int attemptIndex) {}
 
+    private final CrashIsolation crashIsolation = new CrashIsolation();
     private final TaskHost host;
     private final long incarnation;
     private final AtomicLong attemptCount = new AtomicLong();
@@ -25,6 +26,7 @@ final class AttemptRunner {
     AttemptRunner(Transport transport, TaskHost host, Membership membership) {
         this.host = host;
         incarnation = transport.getSelf().incarnation();
+        membership.addLossListener(crashIsolation::recordLoss);
         membership.addLossListener(worker -> registrationsById
                 .values()
                 .forEach(registration -> registration.group().handleLoss(registration.attemptIndex(), worker)));
@@ -35,6 +37,10 @@ final class AttemptRunner {
             }
         });
         transport.registerSyncHandler(ControlMessages.FIND_ENDED, (_, request) -> findEndedAttempts(request));
+    }
+
+    CrashIsolation getCrashIsolation() {
+        return crashIsolation;
     }
 
     /** Creates the attempt {@code attemptIndex} of {@code group}. The caller passes it to {@link #releaseAttempt}. */

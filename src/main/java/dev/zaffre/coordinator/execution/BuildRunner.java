@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Runs the plan of an image build, which may outlive the query that asked for it. Its result has one column. */
 record BuildRunner(
@@ -21,10 +21,16 @@ record BuildRunner(
         QueryOwner owner,
         PlanMonitor monitor,
         Map<Integer, ImageDescriptor> inheritedImages,
-        Supplier<RetryPolicy> retryPolicies)
+        Function<QueryPlan, RetryPolicy> retryPolicies)
         implements PlanRunner {
     BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor monitor) {
-        this(services, owner, monitor, Map.of(), BuildRunner::createRetryPolicy);
+        this(
+                services,
+                owner,
+                monitor,
+                Map.of(),
+                plan -> createRetryPolicy(
+                        services.attempts().getCrashIsolation().getBuildHistory(plan)));
     }
 
     /** Returns the runner of one subquery. Its consecutive builds share their retry limits and avoid the same workers. */
@@ -32,13 +38,14 @@ record BuildRunner(
             ExecutionServices services,
             QueryOwner owner,
             PlanMonitor monitor,
-            Map<Integer, ImageDescriptor> inheritedImages) {
-        RetryPolicy retries = createRetryPolicy();
-        return new BuildRunner(services, owner, monitor, inheritedImages, () -> retries);
+            Map<Integer, ImageDescriptor> inheritedImages,
+            CrashHistory crashes) {
+        RetryPolicy retries = createRetryPolicy(crashes);
+        return new BuildRunner(services, owner, monitor, inheritedImages, _ -> retries);
     }
 
-    private static RetryPolicy createRetryPolicy() {
-        return new RetryPolicy(System::nanoTime, /* waitsForOutages= */ false);
+    private static RetryPolicy createRetryPolicy(CrashHistory crashes) {
+        return new RetryPolicy(System::nanoTime, /* waitsForOutages= */ false, crashes);
     }
 
     @Override
@@ -55,8 +62,8 @@ record BuildRunner(
             }
         });
         try {
-            PlanExecution execution =
-                    new PlanExecution(plan, tables, services, scope, monitor, inheritedImages, retryPolicies.get());
+            PlanExecution execution = new PlanExecution(
+                    plan, tables, services, scope, monitor, inheritedImages, retryPolicies.apply(plan));
             Permit permit = execution.requestBuildStartPermit();
             var _ = rows.whenComplete((_, _) -> permit.close());
             var _ = permit.whenGranted().thenRun(() -> {

@@ -5,6 +5,7 @@ import dev.zaffre.broadcast.BuilderFailure;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
@@ -36,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,7 @@ final class PlanExecution {
     /** Runs from the first of consecutive rejections. */
     private final Stopwatch memoryWait = Stopwatch.createUnstarted();
 
+    private Map<Integer, List<Split>> remainingSplits = Map.of();
     private long attemptStartNanos;
     private Duration backoff = Duration.ZERO;
     private boolean wasSuspended;
@@ -112,7 +115,8 @@ final class PlanExecution {
         this.services = services;
         this.scope = scope;
         this.monitor = monitor;
-        images = new PlanImages(plan.images(), inheritedImages, services, scope, monitor);
+        images = new PlanImages(
+                plan.images(), inheritedImages, services, scope, monitor, retries.getCrashHistory(), this::checkOutage);
         buildsImage = plan.fragments().stream().anyMatch(fragment -> fragment.requiredWorkerId() != null);
         this.retries = retries;
         int workerCount = services.views().getView(false).getMembers().size();
@@ -195,6 +199,7 @@ final class PlanExecution {
 
     private State runPlan(ResultTarget target) {
         Map<Integer, ImageDescriptor> descriptors = images.acquireDescriptors();
+        target.recordImages(descriptors);
         QueryPlan narrowedPlan = new SubqueryBounds(
                         imageId ->
                                 Objects.requireNonNull(descriptors.get(imageId)).bounds(),
@@ -214,6 +219,7 @@ final class PlanExecution {
     private State backOff(ResultTarget target) {
         scope.countRetry();
         target.prepareRetry();
+        remainingSplits = listRemainingSplits(target);
         acknowledgement.complete(null);
         acknowledgement = new CompletableFuture<>();
         if (wasRejected) {
@@ -251,13 +257,19 @@ final class PlanExecution {
         AttemptPlacement placement;
         AttemptOutcome outcome;
         VersionChecker.Check versionCheck;
-        try (Permit permit = admission.requestPermit()) {
-            scope.await(permit.whenGranted());
+        List<WorkerSession> responsiveWorkers;
+        Duration isolationTime = retries.getCrashHistory().checkNextAttempt(this::isWorkerAbsent);
+        CompletableFuture<Void> turnEnd = new CompletableFuture<>();
+        try (Permit permit = requestPermit(isolationTime, turnEnd)) {
+            scope.await(permit.whenGranted(), this::checkOutage);
             attemptStartNanos = System.nanoTime();
             // The builder of an image may have joined after the last view was made.
             placement = placeAttempt(request, services.views().getView(needsCurrentView || buildsImage), permit);
             retries.recordAttempt(placement.workers());
             images.recordAttempt(placement);
+            responsiveWorkers = placement.workers().stream()
+                    .filter(WorkerSession::isResponsive)
+                    .toList();
             boolean mayAssumeVersions = scope.getRetryCount() == 0 && !buildsImage;
             versionCheck = scope.await(services.lookupVersions()
                     .startCheck(request.plan(), placement.workers().size(), mayAssumeVersions));
@@ -266,7 +278,10 @@ final class PlanExecution {
                     .run(retries, scope, attemptMonitor);
         } catch (ZaffreException failure) {
             return handleFailure(failure, null);
+        } finally {
+            turnEnd.complete(null);
         }
+        recordCrash(outcome, target, responsiveWorkers);
         // Outdated lookup rows may also have caused the attempt's failure.
         if (outcome instanceof AttemptOutcome.Failed(ZaffreException failure, int workerIndex)
                 && (workerIndex == WorkerStates.NO_WORKER || !RetryPolicy.isWorkerFault(failure))
@@ -290,6 +305,40 @@ final class PlanExecution {
                                 ? null
                                 : placement.view().getMembers().get(workerIndex).getId());
         };
+    }
+
+    /** With a positive {@code isolationTime}, it first waits for a turn, which {@code turnEnd} or that time of running ends. */
+    private Permit requestPermit(Duration isolationTime, CompletableFuture<Void> turnEnd) {
+        checkOutage();
+        if (isolationTime.isZero()) {
+            return admission.requestPermit();
+        }
+        services.attempts().getCrashIsolation().awaitTurn(scope, turnEnd);
+        Permit permit = admission.requestPermit();
+        var _ = permit.whenGranted()
+                .thenRun(() -> Timeouts.runOnTimeout(turnEnd, isolationTime, () -> turnEnd.complete(null)));
+        return permit;
+    }
+
+    private void recordCrash(AttemptOutcome outcome, ResultTarget target, List<WorkerSession> workers) {
+        if (outcome instanceof AttemptOutcome.Completed || target.isComplete() || target.hasProgressed()) {
+            retries.getCrashHistory().clear();
+        } else if (outcome instanceof AttemptOutcome.Rescheduled
+                || (outcome instanceof AttemptOutcome.Failed failed
+                        && failed.failure().getCode() == ErrorCode.WORKER_LOST)) {
+            retries.getCrashHistory().recordLoss(workers, getTimeSince(attemptStartNanos));
+        }
+    }
+
+    private boolean isWorkerAbsent(String workerId) {
+        return services.views().getView(true).getMembers().stream()
+                .noneMatch(worker -> worker.getId().equals(workerId)
+                        && worker.getConnection().isOpen());
+    }
+
+    private void checkOutage() {
+        retries.checkOutage(() ->
+                canAvoidWorkers(new LayoutRequest(plan, tables, remainingSplits), worker -> !worker.isResponsive()));
     }
 
     private State handleFailure(ZaffreException failure, @Nullable String workerId) {
@@ -334,7 +383,9 @@ final class PlanExecution {
                 lookupVersions,
                 admission.getWorkload(),
                 isTimed,
-                !isTimed && services.hedging().isHedged(attemptPlan, admission.getWorkload()),
+                !isTimed
+                        && !retries.getCrashHistory().isSuspect()
+                        && services.hedging().isHedged(attemptPlan, admission.getWorkload()),
                 null);
     }
 
@@ -345,7 +396,7 @@ final class PlanExecution {
                 acknowledgement,
                 versionCheck.confirmation(),
                 () -> retries.allowsRescheduling(getTimeSince(attemptStartNanos))
-                        && canAvoidUnresponsiveWorkers(request),
+                        && canAvoidWorkers(request, WorkerSession::isLost),
                 target.isRetrySafe());
     }
 
@@ -359,7 +410,7 @@ final class PlanExecution {
                                 layout.countPartitions(fragment))));
     }
 
-    private boolean canAvoidUnresponsiveWorkers(LayoutRequest request) {
+    private boolean canAvoidWorkers(LayoutRequest request, Predicate<WorkerSession> isUnusable) {
         try {
             ClusterView view = services.views().getView(false);
             return services
@@ -368,7 +419,7 @@ final class PlanExecution {
                             request, view, retries.getFaultyWorkerIds(), isInteractive(), /* concurrentCount= */ 1)
                     .workers()
                     .stream()
-                    .noneMatch(WorkerSession::isLost);
+                    .noneMatch(isUnusable);
         } catch (ZaffreException e) {
             return e instanceof RequiredWorkerLostException;
         }

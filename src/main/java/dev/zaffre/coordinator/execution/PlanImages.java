@@ -23,6 +23,8 @@ final class PlanImages {
     private final ExecutionServices services;
     private final QueryScope scope;
     private final PlanMonitor monitor;
+    private final CrashHistory crashes;
+    private final Runnable outageCheck;
 
     /** The snapshots of the enclosing plans, which hold their leases. */
     private final Map<Integer, ImageDescriptor> inheritedImages;
@@ -35,7 +37,11 @@ final class PlanImages {
             Map<Integer, ImageDescriptor> inheritedImages,
             ExecutionServices services,
             QueryScope scope,
-            PlanMonitor monitor) {
+            PlanMonitor monitor,
+            CrashHistory crashes,
+            Runnable outageCheck) {
+        this.crashes = crashes;
+        this.outageCheck = outageCheck;
         this.specs = specs;
         this.inheritedImages = inheritedImages;
         this.services = services;
@@ -106,9 +112,13 @@ final class PlanImages {
                 .acquire(
                         stageSpecs,
                         imageId -> BuildRunner.createForSubquery(
-                                services, scope.getOwner(), monitor.getSubqueryMonitor(imageId), snapshots));
+                                services,
+                                scope.getOwner(),
+                                monitor.getSubqueryMonitor(imageId),
+                                snapshots,
+                                crashes.getSubqueryHistory(imageId)));
         try {
-            ImageLease acquired = scope.await(acquisition);
+            ImageLease acquired = scope.await(acquisition, outageCheck);
             monitor.addImageWait(System.nanoTime() - startNanos);
             return acquired;
         } catch (ZaffreException failure) {

@@ -42,6 +42,15 @@ final class QueryScope {
         return Futures.getResult(future);
     }
 
+    /** Like {@link #await(CompletableFuture)}, but runs {@code check}, which may throw, every second. */
+    <T extends @Nullable Object> T await(CompletableFuture<T> future, Runnable check) {
+        while (!future.isDone()) {
+            check.run();
+            await(future.handle((_, _) -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS));
+        }
+        return await(future);
+    }
+
     void sleep(Duration duration) {
         await(new CompletableFuture<Boolean>().completeOnTimeout(true, duration.toNanos(), TimeUnit.NANOSECONDS));
     }

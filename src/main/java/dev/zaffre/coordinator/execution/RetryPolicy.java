@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ final class RetryPolicy {
     private static final Duration MAX_OUTAGE = Duration.ofSeconds(16);
     /** An attempt that ran this long shows that the cluster works, so its failure starts a new outage. */
     private static final Duration HEALTHY_RUN_TIME = Duration.ofSeconds(15);
+
+    /** Also covers waits for a turn or an image. With one more attempt after it, it stays below 30 s. */
+    private static final Duration MAX_UNRUNNABLE_TIME = Duration.ofSeconds(19);
 
     private static final int MIN_ATTEMPT_COUNT = 4;
     private static final int MIN_CORRUPTION_COUNT = 3;
@@ -53,8 +57,20 @@ final class RetryPolicy {
     private final boolean waitsForOutages;
     private final Set<String> faultyWorkerIds = new HashSet<>();
 
-    /** {@code clock} gives System.nanoTime. */
+    private final CrashHistory crashes;
+
+    /** The outage's last failure, until the next attempt starts. */
+    private @Nullable ZaffreException pendingFailure;
+
+    private long lastRunnableNanos;
+
     RetryPolicy(LongSupplier clock, boolean waitsForOutages) {
+        this(clock, waitsForOutages, new CrashHistory());
+    }
+
+    /** {@code clock} gives System.nanoTime. */
+    RetryPolicy(LongSupplier clock, boolean waitsForOutages, CrashHistory crashes) {
+        this.crashes = crashes;
         this.clock = clock;
         this.waitsForOutages = waitsForOutages;
     }
@@ -73,6 +89,9 @@ final class RetryPolicy {
     }
 
     void recordBackup(ZaffreException failure) {
+        if (failure.getCode() == ErrorCode.WORKER_LOST) {
+            crashes.recordBackup();
+        }
         lookupRetryCount += failure.getCode() == ErrorCode.LOOKUP_FAILED ? 1 : 0;
     }
 
@@ -93,8 +112,28 @@ final class RetryPolicy {
         return faultyWorkerIds;
     }
 
+    CrashHistory getCrashHistory() {
+        return crashes;
+    }
+
+    /**
+     * Throws the last failure of an outage once the responsive workers have not sufficed for too long. A stage calls it while
+     * it waits, because a long wait alone, in a queue or for a large image, must not fail it.
+     */
+    void checkOutage(BooleanSupplier isRunnable) {
+        if (pendingFailure == null) {
+            return;
+        }
+        if (isRunnable.getAsBoolean()) {
+            lastRunnableNanos = clock.getAsLong();
+        } else if (clock.getAsLong() - lastRunnableNanos > MAX_UNRUNNABLE_TIME.toNanos()) {
+            throw new FinalFailure(pendingFailure.getCode(), String.valueOf(pendingFailure.getMessage()));
+        }
+    }
+
     /** An attempt on a worker that has joined during the outage ends that outage. */
     void recordAttempt(List<WorkerSession> workers) {
+        pendingFailure = null;
         if (failureCount > 0 && workers.stream().anyMatch(worker -> worker.getJoinNanos() - outageStartNanos > 0)) {
             failureCount = 0;
         }
@@ -164,9 +203,10 @@ final class RetryPolicy {
     }
 
     private Duration handleOutage(ZaffreException failure, Duration runTime) {
-
+        pendingFailure = failure;
         if (detectNewFault() || failureCount == 0 || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
             outageStartNanos = clock.getAsLong();
+            lastRunnableNanos = outageStartNanos;
             outageTime = Duration.ZERO;
             failureCount = 1;
             return Duration.ZERO;

@@ -140,7 +140,19 @@ class RetryPolicyTest {
                 .isSameAs(failure);
     }
 
-    private static WorkerSession createSession(Transport transport) {
+    @Test
+    void aWaitDuringAnOutageEndsOnlyIfTheStageCannotRun() {
+        policy.getBackoff(new ZaffreException(ErrorCode.WORKER_LOST, "No response to a ping"), null, SHORT_RUN_TIME);
+
+        waitedNanos += TimeUnit.MINUTES.toNanos(5);
+        policy.checkOutage(() -> true);
+        policy.checkOutage(() -> false);
+        waitedNanos += TimeUnit.SECONDS.toNanos(20);
+
+        assertThatThrownBy(() -> policy.checkOutage(() -> false)).hasMessage("No response to a ping");
+    }
+
+    static WorkerSession createSession(Transport transport) {
         Join join = new Join(transport.getAddress(), 1, 1 << 30, false);
         return new WorkerSession(transport.connect(transport.getAddress()), join, _ -> false);
     }

@@ -1,0 +1,48 @@
+package dev.zaffre.coordinator.execution;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Starts the attempts of the suspects of {@link CrashHistory} one at a time, so that a crash has only one. Thread-safe. */
+final class CrashIsolation {
+    /** Workers that end within this time of each other probably have the same cause, so no turn starts between them. */
+    private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
+
+    private final AtomicReference<CompletableFuture<?>> lastTurnEnd =
+            new AtomicReference<>(CompletableFuture.completedFuture(null));
+
+    /** The builds of a table's image belong to no query. */
+    private final Cache<PlanNode, CrashHistory> historiesByScan =
+            CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(5)).build();
+
+    private volatile long quietPeriodEndNanos = System.nanoTime();
+
+    void recordLoss(WorkerSession worker) {
+        if (worker.hasEndedAbruptly()) {
+            quietPeriodEndNanos = System.nanoTime() + QUIET_PERIOD.toNanos();
+        }
+    }
+
+    CrashHistory getBuildHistory(QueryPlan tablePlan) {
+        return historiesByScan
+                .asMap()
+                .computeIfAbsent(tablePlan.fragments().getFirst().getSource(), _ -> new CrashHistory());
+    }
+
+    /** Waits for a turn, which lasts until the caller completes {@code turnEnd}. It must also do so if this throws. */
+    void awaitTurn(QueryScope scope, CompletableFuture<?> turnEnd) {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        CompletableFuture<?> previousEnd = lastTurnEnd.getAndSet(end);
+        var _ = previousEnd.runAfterBothAsync(turnEnd, () -> end.complete(null));
+        var _ = scope.await(previousEnd);
+        while (quietPeriodEndNanos - System.nanoTime() > 0) {
+            scope.sleep(Duration.ofNanos(quietPeriodEndNanos - System.nanoTime()));
+        }
+    }
+}
