@@ -24,9 +24,8 @@ public final class DispatchSettings {
             "cluster.suspicion_timeout",
             "Silence after which a worker's queries move to replicas, where that is safe.",
             "1s");
-    public static final Setting<Duration> LEASE_TIMEOUT = TransportSettings.LEASE_TIMEOUT;
     public static final List<Setting<?>> ALL =
-            List.of(BATCH_SIZE, SPILL_LIMIT, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT, LEASE_TIMEOUT);
+            List.of(BATCH_SIZE, SPILL_LIMIT, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT, TransportSettings.LEASE_TIMEOUT);
 
     private DispatchSettings() {}
 }

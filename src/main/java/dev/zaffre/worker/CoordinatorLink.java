@@ -11,6 +11,7 @@ import dev.zaffre.storage.WorkerStorage;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.SilenceTimer;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportSettings;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -48,7 +49,7 @@ final class CoordinatorLink {
         this.heartbeats = heartbeats;
         this.join = join;
         interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
-        leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
+        leaseTimeout = configuration.get(TransportSettings.LEASE_TIMEOUT);
     }
 
     /** Joins, and joins again whenever the connection closes, until the transport does. */

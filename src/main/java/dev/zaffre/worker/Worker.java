@@ -16,6 +16,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.storage.WorkerStorage;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.http.HttpServer;
 import java.time.Duration;
 import java.util.List;
@@ -58,7 +59,7 @@ public final class Worker implements Node {
                 transport,
                 host,
                 services,
-                new PeerMonitor(transport, peerTimeout, configuration.get(DispatchSettings.LEASE_TIMEOUT)),
+                new PeerMonitor(transport, peerTimeout, configuration.get(TransportSettings.LEASE_TIMEOUT)),
                 scanTimer,
                 new LargePlans(Runtime.getRuntime().maxMemory() / 8, threadCount)));
         transport.start();

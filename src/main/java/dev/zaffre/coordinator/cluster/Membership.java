@@ -13,6 +13,7 @@ import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.SilenceTimer;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +51,7 @@ public final class Membership {
         this.isDrained = isDrained;
         interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
         suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
-        leaseTimeout = configuration.get(DispatchSettings.LEASE_TIMEOUT);
+        leaseTimeout = configuration.get(TransportSettings.LEASE_TIMEOUT);
         transport.registerSyncHandler(ControlMessages.JOIN, this::addWorker);
         transport.registerSyncHandler(ControlMessages.HEARTBEAT, this::recordHeartbeat);
         metrics.registerGauge("zaffre_workers", "Workers that have joined this coordinator.", sessionsById::size);
