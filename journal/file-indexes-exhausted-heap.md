@@ -23,7 +23,8 @@ Soft references alone were rejected without a trial: they would fill the heap un
 ## Cost
 
 No format changed. A scan of files whose indexes exceed the cache decodes them for each query, and once more for each newly
-filtered column; the time was not measured. Row estimates of wide tables are coarser. Manifests still grow with files times columns,
+filtered column. For 500 columns and 8,000 splits on one worker, on three cores of a shared machine, a scan took 5.5 to 7.8 s, and 36 s
+with five newly filtered columns. Row estimates of wide tables are coarser. Manifests still grow with files times columns,
 and those of earlier releases keep their large sample until the table is replaced.
 
 `WideTableTest.importsAndScansTableWhoseIndexesExceedHeap` shows the bug in a process with a small heap.
