@@ -15,4 +15,5 @@ query after 256 further attempts, or after three that took over 16 s together.
 
 **Cost.** None without a fault.
 
-**Test.** `RetryPolicyTest.aWorkerWithADamagedOrMissingCopyIsAvoided` and `damagedCopiesFailAQueryOnceAFileHasNoReplica`.
+**Test.** `RetryPolicyTest.aWorkerWithADamagedOrMissingCopyIsAvoided` and `damagedCopiesFailAQueryOnceAFileHasNoReplica`,
+and `DamagedBuilderTest`.

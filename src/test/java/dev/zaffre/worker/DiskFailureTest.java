@@ -89,8 +89,10 @@ class DiskFailureTest {
         }
 
         try (ZaffreClient client = cluster.createClient()) {
-            assertThat(QueryRows.fetchCount(client, SQL)).isEqualTo(300);
-            Polling.waitUntil("worker-0 is unhealthy", () -> !isHealthy());
+            // A query avoids a worker whose heartbeat is late.
+            do {
+                assertThat(QueryRows.fetchCount(client, SQL)).isEqualTo(300);
+            } while (isHealthy());
         } finally {
             for (Path copy : copies) {
                 Files.move(root.resolve(copy.getFileName()), copy, StandardCopyOption.ATOMIC_MOVE);

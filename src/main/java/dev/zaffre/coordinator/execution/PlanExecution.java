@@ -344,7 +344,7 @@ final class PlanExecution {
     private State handleFailure(ZaffreException failure, @Nullable String workerId) {
         recordFailure(failure);
         backoff = retries.getBackoff(failure, workerId, getTimeSince(attemptStartNanos));
-        if (failure.getCode() == ErrorCode.LOOKUP_FAILED
+        if ((failure.getCode() == ErrorCode.LOOKUP_FAILED || isCopyLost(failure))
                 && workerId != null
                 && plan.fragments().stream().anyMatch(fragment -> workerId.equals(fragment.requiredWorkerId()))) {
             // No attempt of this plan can avoid its builder, so the permitted retry is a build on another worker.
@@ -356,8 +356,11 @@ final class PlanExecution {
     private void recordFailure(ZaffreException failure) {
         acknowledgement.completeExceptionally(failure);
         wasRejected = failure.getCode() == ErrorCode.BUSY;
-        needsCurrentView =
-                failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT;
+        needsCurrentView = isCopyLost(failure);
+    }
+
+    private static boolean isCopyLost(ZaffreException failure) {
+        return failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT;
     }
 
     private AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view, Permit permit) {
