@@ -147,11 +147,8 @@ final class AppendIdentity {
         return storedCount == fields.size() ? Overlap.ALL : Overlap.PARTIAL;
     }
 
-    /** {@code sourceIds} is empty if a worker of the previous release has imported the file. */
     private String computeFileField(List<String> sourceIds) {
-        return sourceIds.isEmpty()
-                ? ""
-                : ContentHash.compute(sourceIds + " " + explicitId + " " + requireNonNullElse(request.predicate(), ""));
+        return ContentHash.compute(sourceIds + " " + explicitId + " " + requireNonNullElse(request.predicate(), ""));
     }
 
     private static String getField(String tag, int index) {

@@ -75,12 +75,14 @@ final class PartitionPaths {
         return selectDirectories(outer.reversed(), columns);
     }
 
-    /** Returns whether a file of {@code table} is below a partition directory for the same column as {@code directoryName}. */
+    /** Returns whether {@code table} is empty, or has a file below a partition directory for the same column as {@code directoryName}. */
     static boolean namesPartitionColumn(String directoryName, Manifest table) {
-        return table.parts().stream()
-                .flatMap(part -> part.entries().stream())
-                .anyMatch(entry -> namesAnyColumn(
-                        directoryName, Partitions.parseValues(entry.name()).keySet()));
+        return table.schema().rowCount() == 0
+                || table.parts().stream()
+                        .flatMap(part -> part.entries().stream())
+                        .anyMatch(entry -> namesAnyColumn(
+                                directoryName,
+                                Partitions.parseValues(entry.name()).keySet()));
     }
 
     /**
@@ -95,7 +97,15 @@ final class PartitionPaths {
                 .toList();
     }
 
-    static String joinDirectories(List<String> directoryNames) {
+    /** Returns {@code relativeName} below those of {@code directoryNames} that it does not have yet. */
+    static String prependDirectories(List<String> directoryNames, String relativeName) {
+        List<String> missingNames = directoryNames.stream()
+                .filter(name -> !("/" + relativeName).contains("/" + name + "/"))
+                .toList();
+        return joinDirectories(missingNames) + relativeName;
+    }
+
+    private static String joinDirectories(List<String> directoryNames) {
         return directoryNames.stream().map(name -> name + "/").collect(Collectors.joining());
     }
 

@@ -91,7 +91,7 @@ public final class SourceTable {
         Map<Path, String> relativeNames = PartitionPaths.nameFiles(directory, paths);
         Function<List<String>, Map<Path, String>> nameFiles = outerPartitions -> Maps.transformValues(
                 relativeNames,
-                relativeName -> name + "/" + PartitionPaths.joinDirectories(outerPartitions) + relativeName);
+                relativeName -> name + "/" + PartitionPaths.prependDirectories(outerPartitions, relativeName));
         Map<Path, String> names = nameFiles.apply(options.outerPartitions());
         List<SourceFile> files = List.copyOf(names.entrySet()).parallelStream()
                 .map(file -> SourceFile.open(file.getKey(), file.getValue()))

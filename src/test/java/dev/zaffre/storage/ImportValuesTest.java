@@ -167,6 +167,48 @@ class ImportValuesTest {
     }
 
     @Test
+    void uuidsCanBeAppendedToAColumnOfPlainBytes() {
+        writeFile("first/a.parquet", "SELECT '0123456789abcdef'::BLOB AS v");
+        writeFile("second/a.parquet", "SELECT uuid() AS v");
+        addTable("first");
+
+        appendFiles("second");
+
+        assertThat(readRows()).hasSize(2);
+    }
+
+    @Test
+    void theTimestampLimitsOfPandasAreFinite() throws IOException {
+        copyResource("nanosecond-limits.parquet");
+        addTable("");
+        assertThat(readRows()).hasToString("[[2262-04-11T23:47:16.854775], [1677-09-21T00:12:43.145224]]");
+    }
+
+    @Test
+    void anOuterPartitionDirectoryAppliesToAnEmptiedTable() {
+        writeFile("export/day=1/a.parquet", "SELECT 1 AS v");
+        addTable("export");
+        cluster.call(StorageCluster.WRITER, TableAdministration.DELETE_ROWS, new Deletion(getTableName(), "v = 1"));
+        writeFile("export/day=6/batch/a.parquet", "SELECT 2 AS v");
+
+        appendFiles("export/day=6/batch");
+
+        assertThat(readRows()).hasToString("[[2, 6]]");
+    }
+
+    @Test
+    void aPartitionIsARepeatOfItsOnlyFile() {
+        writeFile("export/day=1/a.parquet", "SELECT 1 AS v");
+        addTable("export");
+        writeFile("export/day=6/a.parquet", "SELECT 2 AS v");
+
+        appendFiles("export/day=6/a.parquet");
+        appendFiles("export/day=6");
+
+        assertThat(readRows()).hasToString("[[1, 1], [2, 6]]");
+    }
+
+    @Test
     void aLeadingUnderscoreHidesAnyFileButNoPartitionDirectory() {
         writeFile("_day=1/a.parquet", "SELECT 1 AS v");
         writeFile("_tmp_day=2.parquet", "SELECT 2 AS v");

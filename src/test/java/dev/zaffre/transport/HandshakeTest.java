@@ -96,6 +96,14 @@ class HandshakeTest {
     }
 
     @Test
+    void refusesTheReleaseWhoseAppendsHaveAnotherIdentity() {
+        byte[] hello = Envelope.encode(
+                Envelope.Kind.HANDSHAKE, 0, "", new Handshake.Hello(4, new Peer("peer", 1), "0".repeat(32)));
+
+        assertThatThrownBy(() -> assertNotAuthenticated(hello, hello)).hasMessageContaining("protocol version 4");
+    }
+
+    @Test
     void requiresASecretOffLoopback() {
         NodeOptions options = new NodeOptions(
                 "node", Path.of("node"), "0.0.0.0", "node", 0, 0, null, List.of(), Configuration.DEFAULTS);

@@ -145,6 +145,13 @@ public final class SchemaMerger {
     }
 
     private static @Nullable Type mergeTypesOfValues(List<FileColumn> columns) {
+        // Stored format 3 recorded UUIDs as plain bytes, and such a column stays plain bytes.
+        if (Type.VARBINARY.equals(columns.getFirst().type())
+                && columns.stream()
+                        .allMatch(
+                                column -> column.type() != null && column.type().kind() == Type.Kind.VARBINARY)) {
+            return Type.VARBINARY;
+        }
         boolean hasFloatingPoint = columns.stream()
                 .anyMatch(column -> column.type() != null && column.type().getLayout() == Layout.DOUBLE);
         Map<@Nullable Type, FileColumn> columnsByType = new LinkedHashMap<>();

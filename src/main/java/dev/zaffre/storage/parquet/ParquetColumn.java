@@ -23,6 +23,8 @@ public record ParquetColumn(String name, Type type, Format format, int fixedLeng
         TIMESTAMP_INT96,
         FLOAT16,
         BIG_ENDIAN_DECIMAL,
-        BYTES
+        BYTES,
+        /** Nanoseconds as DuckDB writes them: the largest magnitude is infinite, whereas for pandas it is a time in 2262. */
+        TIMESTAMP_NANOS_WITH_INFINITY
     }
 }

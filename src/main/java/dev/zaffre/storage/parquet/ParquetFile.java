@@ -79,7 +79,8 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
     }
 
     private static ParquetFile parseRowGroups(MemorySegment file, FileMetaData footer) throws IOException {
-        List<Field> allFields = SchemaConverter.convertSchema(footer.getSchema());
+        List<Field> allFields =
+                SchemaConverter.convertSchema(footer.getSchema(), String.valueOf(footer.getCreated_by()));
         List<String> columnNames = allFields.stream().map(Field::name).toList();
         if (new HashSet<>(columnNames).size() != columnNames.size()) {
             throw new IOException("a name occurs twice among the columns " + columnNames);

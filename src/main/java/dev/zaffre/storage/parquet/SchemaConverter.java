@@ -29,7 +29,7 @@ final class SchemaConverter {
             @Nullable ParquetColumn column,
             @Nullable ParquetColumn physicalColumn) {}
 
-    static List<Field> convertSchema(List<SchemaElement> schema) {
+    static List<Field> convertSchema(List<SchemaElement> schema, String writerName) {
         Iterator<SchemaElement> elements = schema.iterator();
         int fieldCount = elements.next().getNum_children();
         List<Field> fields = new ArrayList<>();
@@ -41,7 +41,16 @@ final class SchemaConverter {
                 element.setName("_c" + fields.size());
             }
             SchemaElement physical = element.deepCopy().setLogicalType(null).setConverted_type(null);
-            fields.add(new Field(element.getName(), leafCount, convertField(element), convertField(physical)));
+            ParquetColumn column = convertField(element);
+            if (column != null && column.format() == Format.TIMESTAMP_NANOS && writerName.startsWith("DuckDB")) {
+                column = new ParquetColumn(
+                        column.name(),
+                        column.type(),
+                        Format.TIMESTAMP_NANOS_WITH_INFINITY,
+                        column.fixedLength(),
+                        column.optional());
+            }
+            fields.add(new Field(element.getName(), leafCount, column, convertField(physical)));
             leafCount += skipDescendants(element, elements);
         }
         return fields;

@@ -70,7 +70,7 @@ final class WordReaders {
                                 data,
                                 (_, count) -> getIntBuffer(count),
                                 this::convertInts);
-            case INT64, UNSIGNED_INT64, TIMESTAMP_MILLIS, TIMESTAMP_NANOS ->
+            case INT64, UNSIGNED_INT64, TIMESTAMP_MILLIS, TIMESTAMP_NANOS, TIMESTAMP_NANOS_WITH_INFINITY ->
                 new Reader<>(decoders.getLongDecoder(encoding), data, (words, _) -> words, this::convertLongs);
             case TIMESTAMP_INT96, FLOAT16, BIG_ENDIAN_DECIMAL, BYTES ->
                 new Reader<>(
@@ -182,6 +182,12 @@ final class WordReaders {
                 }
             }
             case TIMESTAMP_NANOS -> {
+                for (int index = 0; index < count; index++) {
+                    words[index] =
+                            values[index] == Long.MIN_VALUE ? values[index] : Math.floorDiv(values[index], 1_000);
+                }
+            }
+            case TIMESTAMP_NANOS_WITH_INFINITY -> {
                 for (int index = 0; index < count; index++) {
                     words[index] =
                             isSentinelTimestamp(values[index]) ? values[index] : Math.floorDiv(values[index], 1_000);
