@@ -9,7 +9,7 @@ queries' spill files filled counted as a faulty disk.
 **Fix.** An attempt carries its query's submission time, and whether its result is repeatable. `Preemption` aborts the youngest
 restartable holders in favour of an older query or of one that emits an unrepeatable result. The latter also gets the top of the
 memory limit, and an eighth more than the operators' heap. A full disk is `BUSY` if the files of others would make room; those now count until
-they are deleted.
+they are deleted. A query that needs 80 to 90% of the limit, and so fits alone, now also waits instead of failing.
 
 **Rejected.** Waiting for the aborted queries inside the allocation: they need the same threads to end. Protecting every sort that
 emits: the sort below a `max()` delivers nothing, and would keep its space from the queries that do.

@@ -72,7 +72,7 @@ public final class SpillSpace {
             String limitDescription = "the %s of %s".formatted(limitName, Units.formatSize(limit));
             ZaffreException busy = new ZaffreException(ErrorCode.BUSY, "Other queries use " + limitDescription);
             if (neededBytes > maxBytes || !tryPreempt(query, usedBytes + byteCount - maxBytes, busy)) {
-                throw neededBytes > OPTIONAL_SPILL_THRESHOLD * limit
+                throw neededBytes > maxBytes
                         ? new ZaffreException(
                                 ErrorCode.MEMORY_LIMIT_EXCEEDED,
                                 "The query fits neither in memory nor in " + limitDescription)

@@ -2,6 +2,8 @@ package dev.zaffre.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.QueryRows;
@@ -9,12 +11,12 @@ import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,7 +32,10 @@ class SmallWorkerMemoryTest {
     @TempDir
     static Path dataDirectory;
 
+    @AutoClose
     private static TestCluster cluster;
+
+    @AutoClose
     private static ZaffreClient client;
 
     @BeforeAll
@@ -55,6 +60,12 @@ class SmallWorkerMemoryTest {
                     "SELECT i AS id, i %% 2 AS kind, repeat('abcdefgh', 6000) || i AS body FROM range(%d, %d) r(i)"
                             .formatted(firstId, firstId + 100));
         }
+        for (int firstId = 0; firstId < 27_000; firstId += 1000) {
+            DuckDb.writeParquet(
+                    dataDirectory.resolve("files/" + firstId + ".parquet"),
+                    "SELECT i AS id, unhex(repeat(sha256(i::text), 64)) AS content FROM range(%d, %d) r(i)"
+                            .formatted(firstId, firstId + 1000));
+        }
         cluster = TestCluster.start(
                 dataDirectory,
                 stateDirectory,
@@ -62,12 +73,6 @@ class SmallWorkerMemoryTest {
                 List.of(),
                 Map.of("worker.memory_limit", "40MB", "worker.cache_limit", "8MB"));
         client = cluster.createClient();
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        client.close();
-        cluster.close();
     }
 
     @Test
@@ -82,16 +87,23 @@ class SmallWorkerMemoryTest {
 
     @Test
     void joinsWhoseImagesFitOnlySeparatelyRunPartitioned(@TempDir Path stateDirectory) throws IOException {
-        String join =
-                " JOIN (SELECT lower(token) AS t FROM visits WHERE id <> %1$d AND id * 0 = 0) m%1$d ON m%1$d.t = v.token";
-        String sql = "SELECT count(*) FROM visits v"
-                + LongStream.range(0, 4).mapToObj(join::formatted).collect(Collectors.joining());
+        String sql = """
+                SELECT count(*) FROM members m
+                JOIN (SELECT id + 1 AS id, content FROM files WHERE id * 0 = 0) a ON a.id = m.id
+                JOIN (SELECT id + 2 AS id, content FROM files WHERE id * 0 = 0 AND id > 0) b ON b.id = m.id
+                WHERE a.content <> b.content""";
         try (TestCluster largerCluster = TestCluster.start(
                         dataDirectory, stateDirectory, 1, List.of(), Map.of("worker.memory_limit", "110MB"));
                 ZaffreClient largerClient = largerCluster.createClient()) {
             assertThat(QueryRows.fetchAll(largerClient, "EXPLAIN " + sql))
                     .noneMatch(line -> line.contains("PartitionedJoin"));
-            assertThat(QueryRows.fetchCount(largerClient, sql)).isEqualTo(700_000 - 4);
+            try (Query query = largerClient.submit(QueryRequest.of(sql))) {
+                List<String> rows = new ArrayList<>();
+                QueryRows.appendRemainingPages(query, rows);
+                assertThat(rows).containsExactly("[26998]");
+                assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
+                        .isPositive();
+            }
         }
     }
 

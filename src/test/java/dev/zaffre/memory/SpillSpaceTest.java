@@ -3,12 +3,14 @@ package dev.zaffre.memory;
 import static dev.zaffre.memory.MemoryArbiterTest.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
 import dev.zaffre.testing.QueryRows;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpillSpaceTest {
     private final SpillSpace space = new SpillSpace(Path.of("."), "execution.spill_limit", 1_000);
@@ -22,6 +24,12 @@ class SpillSpaceTest {
         assertFailure(() -> first.reserveBytes(500), ErrorCode.MEMORY_LIMIT_EXCEEDED, "execution.spill_limit");
         first.releaseBytes(600);
         assertThat(space.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void aQueryThatJustFitsAloneWaitsForOthers() {
+        createAccount("user").reserveBytes(100);
+        assertFailure(() -> createAccount("user").reserveBytes(880), ErrorCode.BUSY, "execution.spill_limit");
     }
 
     @Test
@@ -61,6 +69,16 @@ class SpillSpaceTest {
 
         assertThat(older.whenAborted()).isDone();
         assertThat(delivering.whenAborted()).isNotDone();
+    }
+
+    @Test
+    @ExpectedToFail("A query that cannot resume is restarted if others of its kind fill the spill space")
+    void queriesThatDeliverRowsDoNotFailEachOther() {
+        for (int index = 0; index < 2; index++) {
+            QueryMemory query = openQuery("user", index);
+            query.markDelivering();
+            assertThatNoException().isThrownBy(() -> space.createAccount(query).reserveBytes(600));
+        }
     }
 
     @Test

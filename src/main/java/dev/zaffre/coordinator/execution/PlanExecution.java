@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * attempts until one completes or its {@link RetryPolicy} gives up. It waits, so it runs on a thread of its own.
  */
 final class PlanExecution {
-    /** A suspended query resumes after this time even without a fetch, because its client may wait for SPOOLED. */
+    /** A suspended query whose spool has space resumes after this time even without a fetch, because its client may wait for SPOOLED. */
     private static final Duration MAX_SUSPENSION = Duration.ofSeconds(30);
 
     private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(50);
@@ -245,7 +245,7 @@ final class PlanExecution {
         scope.countRetry();
         target.prepareRetry();
         long startNanos = System.nanoTime();
-        while (!target.isAwaited() && getTimeSince(startNanos).compareTo(MAX_SUSPENSION) < 0) {
+        while (!target.isAwaited() && (getTimeSince(startNanos).compareTo(MAX_SUSPENSION) < 0 || !target.hasSpace())) {
             scope.sleep(FETCH_POLL_INTERVAL);
         }
         memoryWait.reset();

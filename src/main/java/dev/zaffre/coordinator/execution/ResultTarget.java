@@ -44,6 +44,11 @@ interface ResultTarget {
         return false;
     }
 
+    /** Returns whether a row could be written now. */
+    default boolean hasSpace() {
+        return true;
+    }
+
     /** Returns whether something waits for more rows now. */
     default boolean isAwaited() {
         return true;

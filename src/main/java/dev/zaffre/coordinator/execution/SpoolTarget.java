@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -37,10 +38,14 @@ final class SpoolTarget implements ResultTarget {
     /** A client that has freed no spool space for this long is idle. */
     private static final Duration IDLE_TIME = Duration.ofSeconds(2);
 
+    /** A sink appends at most this much to a full spool to reach one of the {@link SortBoundaries}. */
+    private static final int MAX_BOUNDARY_SEARCH_BYTES = 4 * FRAME_SIZE;
+
     private final QueryPlan plan;
     private final ResultWriter writer;
     private final MemoryShortage memoryShortage;
     private final ResultSequences sequences;
+    private final SortBoundaries boundaries;
 
     /** The distinct contents of the subqueries' images in the attempts that have spooled rows. */
     private final Set<List<Long>> subqueryHashes = new HashSet<>();
@@ -49,6 +54,7 @@ final class SpoolTarget implements ResultTarget {
     private final Map<Integer, BitSet> completeSplitsByFragment = new HashMap<>();
     private volatile boolean hasRows;
     private volatile boolean hasProgressed;
+    private volatile boolean endsAtBoundary;
     private volatile boolean complete;
     private volatile boolean expectsPrefix;
     private volatile boolean hasPrefix;
@@ -59,6 +65,7 @@ final class SpoolTarget implements ResultTarget {
         this.plan = plan;
         this.writer = writer;
         sequences = new ResultSequences(plan);
+        boundaries = new SortBoundaries(plan);
     }
 
     @Override
@@ -123,6 +130,11 @@ final class SpoolTarget implements ResultTarget {
     }
 
     @Override
+    public boolean hasSpace() {
+        return writer.getBlocker() == null;
+    }
+
+    @Override
     public boolean isAwaited() {
         return writer.isAwaited();
     }
@@ -144,6 +156,9 @@ final class SpoolTarget implements ResultTarget {
         private final MemoryContext memory;
         private final RowHasher hasher = new RowHasher();
         private long lastWriteNanos = System.nanoTime();
+        private boolean searchesBoundary;
+        /** The bytes that the search has appended since the spool last had space. */
+        private long searchedBytes;
 
         Sink(MemoryContext memory) {
             this.memory = memory;
@@ -167,11 +182,14 @@ final class SpoolTarget implements ResultTarget {
             if (newCount == 0) {
                 ledger.recordDropped(sequence, repeatedCount, tag.rowHash());
             } else if (endRow - startRow == tag.rowCount()) {
+                if (searchesBoundary) {
+                    suspendAtFirstBoundary(sequence, frame);
+                }
                 append(frame);
                 ledger.recordSpooled(sequence, newCount, tag.rowHash());
             } else {
                 try (MemoryContext scratch = memory.createChild()) {
-                    Batch batch = new BatchDecoder(plan.getRoot().root().getOutputTypes(), scratch).decode(frame);
+                    Batch batch = decodeFrame(frame, scratch);
                     ledger.recordDropped(sequence, repeatedCount, hasher.sumHashes(batch.slice(0, repeatedCount)));
                     recordRows(sequence, batch.slice(repeatedCount, startRow - repeatedCount));
                     appendRows(sequence, batch.slice(startRow, endRow - startRow), new BatchEncoder(scratch));
@@ -218,18 +236,42 @@ final class SpoolTarget implements ResultTarget {
         public @Nullable CompletableFuture<?> flush() {
             CompletableFuture<?> blocker = complete ? null : writer.getBlocker();
             hasProgressed = hasProgressed || blocker != null;
-            if (blocker != null && tryPrepareSuspension()) {
-                throw new SuspensionException();
+            if (blocker == null) {
+                searchesBoundary = false;
+                searchedBytes = 0;
+            } else if (needsSuspension()) {
+                // Only a result that another attempt continues exactly, or that has delivered no row, can be
+                // recomputed.
+                if (sequences.hasRepeatableOrder() || endsAtBoundary || writer.tryReset()) {
+                    throw new SuspensionException();
+                }
+                searchesBoundary = boundaries.areKnown();
             }
-            return blocker;
+            return searchesBoundary && searchedBytes < MAX_BOUNDARY_SEARCH_BYTES ? null : blocker;
         }
 
-        /** Only a result that keeps split order, or that has delivered no row, can be recomputed without risk. */
-        private boolean tryPrepareSuspension() {
+        /** Returns only if {@code frame} has no boundary. */
+        private void suspendAtFirstBoundary(int sequence, Buffer frame) {
+            searchedBytes += frame.size();
+            try (MemoryContext scratch = memory.createChild()) {
+                Batch batch = decodeFrame(frame, scratch);
+                OptionalInt boundary = boundaries.findFirstBoundary(batch);
+                if (boundary.isPresent()) {
+                    appendRows(sequence, batch.slice(0, boundary.getAsInt()), new BatchEncoder(scratch));
+                    endsAtBoundary = true;
+                    throw new SuspensionException();
+                }
+            }
+        }
+
+        private Batch decodeFrame(Buffer frame, MemoryContext scratch) {
+            return new BatchDecoder(plan.getRoot().root().getOutputTypes(), scratch).decode(frame);
+        }
+
+        private boolean needsSuspension() {
             return memoryShortage.requiresSuspension()
                     && System.nanoTime() - lastWriteNanos > IDLE_TIME.toNanos()
-                    && !writer.isAwaited()
-                    && (sequences.hasRepeatableOrder() || writer.tryReset());
+                    && !writer.isAwaited();
         }
 
         /** Encoding can fail for lack of memory, so each frame enters the ledger only after the spool has it. */
@@ -253,6 +295,7 @@ final class SpoolTarget implements ResultTarget {
         private void append(Buffer frame) {
             hasRows = true;
             hasProgressed = true;
+            endsAtBoundary = false;
             writer.append(frame);
         }
     }

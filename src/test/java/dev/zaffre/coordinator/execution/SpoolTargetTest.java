@@ -13,6 +13,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
@@ -30,7 +31,9 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.testing.Polling;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -220,6 +223,34 @@ class SpoolTargetTest {
         assertThat(writer.values).containsExactly(1L, 2L, 3L, 4L);
     }
 
+    @Example
+    void anIdleSortIsSuspendedWhereItsKeyChanges() {
+        MemoryShortage shortage = new MemoryShortage();
+        SpoolTarget target = new SpoolTarget(
+                SortBoundariesTest.createPlan("SELECT sale_id FROM sales ORDER BY 1", "merge"), writer, shortage);
+        FrameSink sink = openSink(target);
+        writeFrame(sink, Batch.NO_SOURCE, List.of(1L, 2L), false);
+        writer.hasDelivered = true;
+        writer.blocker = new CompletableFuture<>();
+        assertThat(sink.flush()).isNotNull();
+
+        Polling.waitUntil("the sink accepts rows for the full spool", () -> {
+            shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(5));
+            return sink.flush() == null;
+        });
+        writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 2L), false);
+        assertThatThrownBy(() -> writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 3L), false))
+                .isInstanceOf(SuspensionException.class);
+        assertThat(writer.values).containsExactly(1L, 2L, 2L, 2L, 2L);
+
+        target.prepareRetry();
+        FrameSink resumedSink = openSink(target);
+        List<Long> expected = List.of(1L, 2L, 2L, 2L, 2L, 3L, 3L);
+        writeFrame(resumedSink, Batch.NO_SOURCE, expected, false);
+        resumedSink.finish(SplitCoverage.NONE);
+        assertThat(writer.values).isEqualTo(expected);
+    }
+
     private void runUntilComplete(SpoolTarget target, Random random, long maxRowCount) {
         while (!target.isComplete()) {
             runSplitAttempt(target, random, maxRowCount);
@@ -301,6 +332,7 @@ class SpoolTargetTest {
         final List<Long> values = new ArrayList<>();
         boolean hasDelivered;
         boolean finished;
+        CompletableFuture<?> blocker;
 
         @Override
         public void append(Buffer frame) {
@@ -312,7 +344,7 @@ class SpoolTargetTest {
 
         @Override
         public CompletableFuture<?> getBlocker() {
-            return null;
+            return blocker;
         }
 
         @Override
@@ -322,7 +354,7 @@ class SpoolTargetTest {
 
         @Override
         public boolean isAwaited() {
-            return true;
+            return blocker == null;
         }
 
         @Override

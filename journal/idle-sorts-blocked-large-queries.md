@@ -1,0 +1,23 @@
+# Idle sorts blocked large queries
+
+**Found** while suspension was designed, and reproduced with one coordinator and two workers: `worker.memory_limit=32MB`,
+`execution.spill_limit=48MB`, `spool.memory_limit=32MB`, `spool.disk_limit=4MB` and 900,000 sales. Six clients in turn read one page of
+
+```sql
+SELECT sale_id % 5000 AS bucket, sale_id, md5(note) FROM sales WHERE sale_id * 0 = 0 AND quantity * 0 = 0 ORDER BY bucket
+```
+
+The third got no row in 45 s. Without the filters, which make the estimate too low, the spool refuses it at submission.
+
+**Cause.** A partly delivered sort was never suspended, because another attempt may order ties differently. It kept its spill files until it expired.
+
+**Fix.** The ledger compares the spooled rows as a multiset, so ties matter only at the last row. The sink now appends rows until a sort key
+changes (`SortBoundaries`), and suspends there. A query whose spool is full no longer resumes without a fetch, since its age would let it
+take the space back. All six clients get a page within 11 s, and later every row once.
+
+**Cost.** A suspended sort runs again. The spool takes up to 2 MB beyond its limit for one that is being suspended.
+
+**Still open.** Results without a visible sort key, with very long ties or with values that depend on row order still hold their space. A drain still waits
+for a suspended query, which pins the earlier placement; releasing that pin was not tried.
+
+**Tests.** `SpoolTargetTest.anIdleSortIsSuspendedWhereItsKeyChanges`. `SortBoundariesTest` and `IdleSortTest` have the expected failures.
