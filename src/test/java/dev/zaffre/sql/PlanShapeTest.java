@@ -201,7 +201,12 @@ class PlanShapeTest {
 
     @Test
     void existenceJoinsArePartitionedAfterAnImageProvedTooLarge() {
-        QueryPlanner planner = new QueryPlanner(new RetailCatalog(), Configuration.DEFAULTS, 1 << 10);
+        RetailCatalog catalog = new RetailCatalog();
+        catalog.workerCount = 3;
+        QueryPlanner planner = new QueryPlanner(catalog, Configuration.DEFAULTS, 1 << 10);
+        assertThat(describeShape(
+                        planner.plan("SELECT * FROM product WHERE product_id IN (SELECT product_id FROM sales)")))
+                .anyMatch(fragment -> fragment.contains("ImageRows"));
         for (String condition : List.of(
                 "product_id IN (SELECT product_id FROM sales)",
                 "product_id NOT IN (SELECT product_id FROM sales)",
