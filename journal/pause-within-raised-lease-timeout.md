@@ -5,3 +5,6 @@ An independent test of the core set `cluster.lease_timeout=60s` and paused the c
 
 It now waits for the lease timeout plus 5 s, and at least 15 s. With a raised timeout, a catalog connection is replaced that much later
 after a partition. `CatalogNetworkTest` shows it.
+
+The logs of a fault audit showed a second mistake there. The count belonged to the node, so after a partition it closed a connection on which a
+worker had just joined again. Each connection now has its own count.

@@ -3,6 +3,7 @@ package dev.zaffre.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.MapMaker;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.MessageType;
@@ -56,7 +57,8 @@ final class CatalogNetwork {
     private final Set<Connection> coordinatorConnections = ConcurrentHashMap.newKeySet();
     private final Map<String, Route> routesByNodeId = new ConcurrentHashMap<>();
     private final Map<String, NodeAddress> addressesByNodeId = new ConcurrentHashMap<>();
-    private final Map<String, Integer> unansweredHeartbeatCounts = new ConcurrentHashMap<>();
+    private final Map<Connection, Integer> unansweredHeartbeatCounts =
+            new MapMaker().weakKeys().makeMap();
 
     /** A worker's connection is also the lease on its queries, so a silent one stays open for more than {@code leaseTimeout}. */
     CatalogNetwork(Transport transport, List<NodeAddress> coordinatorAddresses, Duration leaseTimeout) {
@@ -101,8 +103,8 @@ final class CatalogNetwork {
             return;
         }
         if (envelope.body() instanceof Envelope.Heartbeat
-                && unansweredHeartbeatCounts.merge(nodeId, 1, Integer::sum) > maxUnansweredCount) {
-            unansweredHeartbeatCounts.remove(nodeId);
+                && unansweredHeartbeatCounts.merge(connection, 1, Integer::sum) > maxUnansweredCount) {
+            unansweredHeartbeatCounts.remove(connection);
             connection.close("no response to " + maxUnansweredCount + " catalog heartbeats");
         } else {
             connection.send(PACKET, createPacket(nodeId, envelope, participantIds));
@@ -145,7 +147,7 @@ final class CatalogNetwork {
             return false;
         }
         routesByNodeId.put(sender.id(), new Route(connection, address, System.nanoTime()));
-        unansweredHeartbeatCounts.remove(sender.id());
+        unansweredHeartbeatCounts.remove(connection);
         // Every node contacts the coordinators, so they know when an address changes.
         packet.addresses().forEach(sender.isCoordinator() ? addressesByNodeId::put : addressesByNodeId::putIfAbsent);
         addressesByNodeId.put(sender.id(), address);
