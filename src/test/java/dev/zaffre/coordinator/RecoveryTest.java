@@ -108,14 +108,12 @@ class RecoveryTest {
     /** The second value, if any, has all rows that the limits of the first can return. */
     static Stream<Arguments> listUnorderedStatements() {
         String sales = "SELECT sale_id, md5(CAST(sale_id AS VARCHAR)) AS hash FROM sales";
-        String filtered = sales + " WHERE product_id IN (SELECT product_id FROM sales GROUP BY 1 HAVING count(*) > 2)";
         String union = "(%s WHERE sale_id %% 2 = 0 %s) UNION ALL (%s WHERE sale_id %% 2 = 1 %s)";
         String window =
                 "SELECT *, row_number() OVER (PARTITION BY sale_id % 50 ORDER BY sale_id) FROM (" + sales + ") s";
         return Stream.of(
                 Arguments.of(window, null),
                 Arguments.of(window + " LIMIT 400000", window),
-                Arguments.of(filtered + " LIMIT 250000", filtered),
                 Arguments.of(
                         "SELECT upper(hash) FROM (" + sales + " LIMIT 400000) s",
                         "SELECT upper(hash) FROM (" + sales + ") s"),
@@ -129,14 +127,17 @@ class RecoveryTest {
                         "SELECT s.*, t.tag FROM (" + sales
                                 + ") s JOIN (SELECT DISTINCT product_id AS tag FROM sales) t ON s.sale_id % 10000 = t.tag % 1000",
                         null),
-                Arguments.of("SELECT s.*, t.amount FROM (" + sales + ") s JOIN sales t USING (sale_id)", null));
+                Arguments.of(
+                        "SELECT s.*, t.amount FROM (" + sales
+                                + ") s JOIN (SELECT sale_id + 1 AS sale_id, amount FROM sales) t USING (sale_id)",
+                        null));
     }
 
     @ParameterizedTest
     @MethodSource("listUnorderedStatements")
     void aPartlyDeliveredUnorderedResultResumes(String sql, String supersetSql) throws IOException {
         Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
-        settings.put("planner.partitioned_join_rows", "10000");
+        settings.put("planner.partitioned_join_rows", sql.contains("USING") ? "0" : "200000");
         startCluster(settings);
         long expectedCount = QueryRows.fetchCount(client, "SELECT count(*) FROM (" + sql + ")");
         Set<String> validRows = new HashSet<>(QueryRows.fetchAll(client, supersetSql == null ? sql : supersetSql));

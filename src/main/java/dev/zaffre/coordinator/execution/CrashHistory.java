@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.transport.Peer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Decides whether a stage is what ends the workers of its attempts. One loss looks the same to every query on that worker, so
@@ -77,15 +79,27 @@ final class CrashHistory {
     }
 
     /** Returns for how long the next attempt must run without other suspects, or zero. It throws if there must be none. */
-    synchronized Duration checkNextAttempt(Predicate<String> isWorkerAbsent) {
-        // A worker that exhausts its heap may be silent for a while before it ends.
-        attempts.forEach(attempt -> attempt.workers().removeIf(worker -> !worker.isLost()));
+    synchronized Duration checkNextAttempt(Supplier<List<WorkerSession>> listMembers) {
+        if (attempts.isEmpty()) {
+            return Duration.ZERO;
+        }
+        Map<String, Peer> processesById = listMembers.get().stream()
+                .filter(worker -> worker.getConnection().isOpen())
+                .collect(Collectors.toMap(
+                        WorkerSession::getId, worker -> worker.getConnection().getPeer()));
+        // A worker that exhausts its heap may be silent for a while before it ends. One that has joined again was only
+        // cut off.
+        attempts.forEach(attempt -> attempt.workers()
+                .removeIf(worker -> !worker.isLost()
+                        || (worker.hasEndedAbruptly()
+                                && worker.getConnection().getPeer().equals(processesById.get(worker.getId())))));
         attempts.removeIf(attempt -> attempt.workers().isEmpty());
         List<FailedAttempt> crashes =
                 attempts.stream().filter(FailedAttempt::hasCrash).toList();
         long crashCount =
                 crashes.stream().mapToLong(FailedAttempt::countCrashes).sum();
-        if (crashCount >= MAX_CRASH_COUNT || crashes.stream().anyMatch(FailedAttempt::wasIsolated)) {
+        if (crashCount >= MAX_CRASH_COUNT
+                || (crashCount > SUSPECT_CRASH_COUNT && crashes.stream().anyMatch(FailedAttempt::wasIsolated))) {
             clear();
             throw new FinalFailure(
                     ErrorCode.WORKER_LOST,
@@ -98,9 +112,13 @@ final class CrashHistory {
                                             .distinct()
                                             .toList()));
         }
-        if (isolationTime.isZero()
-                && crashCount >= SUSPECT_CRASH_COUNT
-                && usedWorkerIds.stream().filter(isWorkerAbsent).count() >= SUSPECT_CRASH_COUNT) {
+        if (crashCount < SUSPECT_CRASH_COUNT) {
+            isolationTime = Duration.ZERO;
+        } else if (isolationTime.isZero()
+                && usedWorkerIds.stream()
+                                .filter(id -> !processesById.containsKey(id))
+                                .count()
+                        >= SUSPECT_CRASH_COUNT) {
             isolationTime =
                     Comparators.min(crashes.getLast().runTime().multipliedBy(2).plusSeconds(1), MAX_ISOLATION_TIME);
         }

@@ -258,7 +258,8 @@ final class PlanExecution {
         AttemptOutcome outcome;
         VersionChecker.Check versionCheck;
         List<WorkerSession> responsiveWorkers;
-        Duration isolationTime = retries.getCrashHistory().checkNextAttempt(this::isWorkerAbsent);
+        Duration isolationTime = retries.getCrashHistory()
+                .checkNextAttempt(() -> services.views().getView(true).getMembers());
         CompletableFuture<Void> turnEnd = new CompletableFuture<>();
         try (Permit permit = requestPermit(isolationTime, turnEnd)) {
             scope.await(permit.whenGranted(), this::checkOutage);
@@ -328,12 +329,6 @@ final class PlanExecution {
                         && failed.failure().getCode() == ErrorCode.WORKER_LOST)) {
             retries.getCrashHistory().recordLoss(workers, getTimeSince(attemptStartNanos));
         }
-    }
-
-    private boolean isWorkerAbsent(String workerId) {
-        return services.views().getView(true).getMembers().stream()
-                .noneMatch(worker -> worker.getId().equals(workerId)
-                        && worker.getConnection().isOpen());
     }
 
     private void checkOutage() {

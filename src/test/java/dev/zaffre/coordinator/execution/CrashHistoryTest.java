@@ -9,24 +9,40 @@ import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class CrashHistoryTest {
     private static final Duration RUN_TIME = Duration.ofSeconds(2);
 
     private final CrashHistory history = new CrashHistory();
-    private final Set<String> absentIds = new HashSet<>();
+    private final List<Transport> transports = new ArrayList<>();
+    private final List<WorkerSession> members = new ArrayList<>();
+
+    @AfterEach
+    void closeTransports() {
+        transports.forEach(Transport::close);
+    }
+
+    @Test
+    void workersThatJoinAgainAfterAPartitionHaveNotCrashed() {
+        endWorker("worker-0", RUN_TIME);
+        assertThat(endWorker("worker-1", RUN_TIME)).isPositive();
+
+        transports.forEach(transport -> members.add(RetryPolicyTest.createSession(transport)));
+
+        assertThat(endWorker("worker-2", RUN_TIME)).isZero();
+    }
 
     @Test
     void aStageFailsIfAWorkerAlsoEndsDuringItsIsolatedAttempt() {
         assertThat(endWorker("worker-0", RUN_TIME)).isZero();
         assertThat(endWorker("worker-1", RUN_TIME)).isGreaterThan(RUN_TIME);
-        absentIds.clear();
+        members.addAll(List.of(startWorker("worker-0"), startWorker("worker-1")));
 
         assertThatThrownBy(() -> endWorker("worker-0", RUN_TIME))
                 .isInstanceOf(FinalFailure.class)
@@ -47,8 +63,8 @@ class CrashHistoryTest {
             if (lossCount % 7 == 0) {
                 history.clear();
             }
-            assertThat(endWorker("worker-" + lossCount % 3, RUN_TIME)).isZero();
-            absentIds.clear();
+            assertThat(endWorker("worker-" + lossCount, RUN_TIME)).isZero();
+            members.add(startWorker("worker-" + lossCount));
         }
 
         assertThatThrownBy(() -> endWorker("worker-0", RUN_TIME)).isInstanceOf(FinalFailure.class);
@@ -75,12 +91,14 @@ class CrashHistoryTest {
 
     /** Returns the isolation time of the next attempt. */
     private Duration endWorker(String workerId, Duration runTime) {
-        try (Transport transport = TestNodes.startTransport(workerId)) {
-            WorkerSession worker = RetryPolicyTest.createSession(transport);
-            worker.getConnection().close("killed");
-            absentIds.add(workerId);
-            history.recordLoss(List.of(worker), runTime);
-            return history.checkNextAttempt(absentIds::contains);
-        }
+        WorkerSession worker = startWorker(workerId);
+        worker.getConnection().close("lost");
+        history.recordLoss(List.of(worker), runTime);
+        return history.checkNextAttempt(() -> members);
+    }
+
+    private WorkerSession startWorker(String workerId) {
+        transports.add(TestNodes.startTransport(workerId));
+        return RetryPolicyTest.createSession(transports.getLast());
     }
 }
