@@ -30,7 +30,7 @@ The extended simulation found two mistakes in the first version.
   nobody did when the sole coordinator was the restored node (3 of 40 seeds). Now the Raft leader does.
 - A cluster without new commits yielded to any history with commits and other voters, so that old disks of an earlier group would
   still yield to a later voter. That let a changed backup win (1 of 150 seeds). Now only a voter that the coordinator has never
-  met has this effect.
+  met had this effect, which was [still wrong](added-voter-of-a-copy-replaced-catalog.md).
 
 ## Limits
 
@@ -39,8 +39,8 @@ two nodes, neither outnumbers the other, so a changed copy makes the cluster `BU
 
 ## Cost
 
-The catalog file has a new field, so earlier releases refuse it; the format number stays 4, because manifests are unchanged. The
-messages only gained ignorable members. The effect on commit latency was not measured.
+The catalog file has a new field, so earlier releases refuse it; the format number stays 4, because manifests are unchanged.
+The effect on commit latency was not measured.
 
 ## Tests
 

@@ -21,10 +21,10 @@ record Branch(VoterGroup group, CatalogVersion lastVersion, long committedGenera
         return new Branch(group, lastVersion, Math.max(committedGeneration, lastVersion.generation() - 1), isUnproven);
     }
 
-    /** Returns whether this branch leads through the group of {@code other}, and has every commit that it knows. */
+    /** Returns whether this branch leads through the group of {@code other}, and has every version that it may have committed. */
     boolean includes(Branch other) {
         return findAncestor(other)
-                .map(ancestor -> ancestor.generation() >= other.committedGeneration)
+                .map(ancestor -> includesVersions(ancestor, other))
                 .orElseGet(() -> followsUnrecordedGroup(other));
     }
 
@@ -89,6 +89,15 @@ record Branch(VoterGroup group, CatalogVersion lastVersion, long committedGenera
             }
         }
         return true;
+    }
+
+    /** A restarted node cannot tell whether its last version was committed, so only a proven branch may supersede it. */
+    private boolean includesVersions(Ancestor ancestor, Branch other) {
+        long lastGeneration = other.lastVersion.generation();
+        boolean hasLastVersion = ancestor.generation() > lastGeneration
+                || ancestor.equals(other.group.listLineage(other.lastVersion).getLast());
+        return ancestor.generation() >= other.committedGeneration
+                && (hasLastVersion || (!isUnproven && other.committedGeneration < lastGeneration));
     }
 
     private Optional<Ancestor> findAncestor(Branch other) {

@@ -20,7 +20,7 @@ final class BranchTracker {
 
     private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(5);
 
-    private record DivergedNode(Member member, long fingerprint, long contactNanos) {}
+    private record DivergedNode(Member member, long fingerprint, boolean isLaterVoter, long contactNanos) {}
 
     private final Environment environment;
     private final PeerDirectory peers;
@@ -42,6 +42,11 @@ final class BranchTracker {
     /** Thread-safe. */
     Set<String> listDivergedIds() {
         return divergedNodesById.keySet();
+    }
+
+    /** Returns whether a diverged node may have confirmed commits that follow those of this branch. Thread-safe. */
+    boolean hasLaterVoter() {
+        return divergedNodesById.values().stream().anyMatch(DivergedNode::isLaterVoter);
     }
 
     /** Returns whether the group should get a successor, which no other branch can claim to continue. */
@@ -77,16 +82,36 @@ final class BranchTracker {
 
     /** Returns the branch on which the node {@code self} continues, if it leaves {@code own} for that of {@code sender}. */
     Optional<Branch> selectBranch(Member self, Branch own, Member sender, Branch other) {
-        // Old disks can form a quorum of an earlier group. A later voter is then new to their coordinators.
-        boolean isLaterVoter = self.isCoordinator()
-                && peers.findMember(sender.id()).isEmpty()
-                && other.group().listVoterIds().contains(sender.id())
-                && !own.group().listVoterIds().contains(sender.id());
-        if (isLaterVoter && own.isOutdatedBy(other) && !own.hasAbandoned(other)) {
+        long otherVoterCount = other.group().listVoterIds().stream()
+                .filter(listDepartedIds(sender, other)::contains)
+                .count();
+        if (isLaterVoter(self, own, sender, other)
+                && otherVoterCount > own.group().voters().size()) {
             return Optional.of(
                     new Branch(other.group(), other.lastVersion(), other.committedGeneration(), own.isUnproven()));
         }
         return Optional.of(other).filter(_ -> shouldYield(self, own, sender, other));
+    }
+
+    /**
+     * Old disks can form a quorum of an earlier group. A later voter is then new to their coordinators, but so is a voter that
+     * was added to a copy of the cluster.
+     */
+    private boolean isLaterVoter(Member self, Branch own, Member sender, Branch other) {
+        return self.isCoordinator()
+                && peers.findMember(sender.id()).isEmpty()
+                && other.group().listVoterIds().contains(sender.id())
+                && !own.group().listVoterIds().contains(sender.id())
+                && own.isOutdatedBy(other)
+                && !own.hasAbandoned(other);
+    }
+
+    private Set<String> listDepartedIds(Member sender, Branch other) {
+        long fingerprint = other.group().computeFingerprint();
+        Set<String> ids = new HashSet<>(Maps.filterValues(divergedNodesById, node -> node.fingerprint() == fingerprint)
+                .keySet());
+        ids.add(sender.id());
+        return ids;
     }
 
     private boolean shouldYield(Member self, Branch own, Member sender, Branch other) {
@@ -99,11 +124,7 @@ final class BranchTracker {
                             && other.group().id().historyId()
                                     == own.group().id().historyId());
         }
-        long fingerprint = other.group().computeFingerprint();
-        Set<String> departedIds =
-                new HashSet<>(Maps.filterValues(divergedNodesById, node -> node.fingerprint() == fingerprint)
-                        .keySet());
-        departedIds.add(sender.id());
+        Set<String> departedIds = listDepartedIds(sender, other);
         if (own.isUnproven() && !other.isUnproven() && !own.hasAbandoned(other)) {
             other.group().listVoterIds().stream()
                     .filter(id -> !peers.isResponsive(id))
@@ -112,9 +133,14 @@ final class BranchTracker {
         return own.yieldsTo(other, hasQuorum, departedIds);
     }
 
-    void recordDivergedNode(Member member, VoterGroup group) {
+    void recordDivergedNode(Member self, Branch own, Member member, Branch other) {
         DivergedNode previous = divergedNodesById.put(
-                member.id(), new DivergedNode(member, group.computeFingerprint(), environment.getNanos()));
+                member.id(),
+                new DivergedNode(
+                        member,
+                        other.group().computeFingerprint(),
+                        isLaterVoter(self, own, member, other),
+                        environment.getNanos()));
         if (previous == null || !previous.member().equals(member)) {
             LOGGER.warn("Not adopting the catalog of {}, which has diverged through a recovery or a copy", member.id());
             isGroupContested = true;

@@ -82,7 +82,7 @@ public final class CatalogClient {
     }
 
     public boolean hasLease() {
-        return leases.hasLease() && !isOutnumbered();
+        return leases.hasLease() && !isOutnumbered() && !node.getBranches().hasLaterVoter();
     }
 
     /** Explains that another running process has this coordinator's id, if one has. */
@@ -197,8 +197,7 @@ public final class CatalogClient {
             case ApplyRequest(CatalogVersion version) -> acknowledgeVersion(senderId, version);
             case ApplyResponse(long generation) -> confirmations.recordAppliedGeneration(senderId, generation);
             case RecoveryResponse response -> {
-                // An earlier release has no fence, and would answer the cancellation.
-                if ((recovery == null || !recovery.tryAddResponse(senderId, response)) && response.recoveryId() != 0) {
+                if (recovery == null || !recovery.tryAddResponse(senderId, response)) {
                     node.sendMessage(senderId, new Envelope.RecoveryRequest(response.recoveryId(), true));
                 }
             }

@@ -298,13 +298,14 @@ public final class CatalogNode {
         if (own.includes(other)) {
             return;
         }
-        Optional<Branch> selected = fence != null && other.includes(own)
-                ? Optional.of(other)
-                : branches.selectBranch(self, own, sender, other);
+        Optional<Branch> selected =
+                fence != null && (other.includes(own) || next.id().historyId() == fence.recoveryId())
+                        ? Optional.of(other)
+                        : branches.selectBranch(self, own, sender, other);
         if (selected.isPresent() && !formerFingerprints.contains(next.computeFingerprint())) {
             adoptBranch(selected.get(), recipientIds);
         } else {
-            branches.recordDivergedNode(sender, next);
+            branches.recordDivergedNode(self, own, sender, other);
         }
     }
 

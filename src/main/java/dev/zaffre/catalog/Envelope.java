@@ -1,7 +1,5 @@
 package dev.zaffre.catalog;
 
-import dev.zaffre.common.Ignorable;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groupId the sender's group; nodes of different groups only compare their {@link Branch}es
  * @param restartIds the incarnations of the restarted voters that the sender knows in this group; see {@link Voter}
- * @param status absent if the sender has no group, or runs an earlier release
+ * @param status absent if the sender has no group
  */
 record Envelope(
         Member sender,
         @Nullable GroupId groupId,
         Set<Long> restartIds,
         Body body,
-        @Ignorable @Nullable NodeStatus status) {
+        @Nullable NodeStatus status) {
     sealed interface Body {}
 
     /** A message from one voter to another. */
@@ -26,7 +24,7 @@ record Envelope(
     /** A message to a coordinator's {@link CatalogClient}. */
     sealed interface ClientMessage extends Body {}
 
-    record Heartbeat(@Ignorable boolean requestsReply) implements Body {
+    record Heartbeat(boolean requestsReply) implements Body {
         Heartbeat() {
             this(false);
         }
@@ -35,10 +33,10 @@ record Envelope(
     /** The sender's {@link Branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own. */
     record GroupUpdate(
             VoterGroup group,
-            @Ignorable @Nullable CatalogVersion lastVersion,
-            @Ignorable long committedGeneration,
-            @Ignorable boolean isUnproven,
-            @Ignorable boolean requestsReply)
+            CatalogVersion lastVersion,
+            long committedGeneration,
+            boolean isUnproven,
+            boolean requestsReply)
             implements Body {
         static GroupUpdate of(Branch branch, boolean requestsReply) {
             return new GroupUpdate(
@@ -50,11 +48,7 @@ record Envelope(
         }
 
         Branch toBranch() {
-            return new Branch(
-                    group,
-                    Objects.requireNonNullElse(lastVersion, group.initialState().version()),
-                    committedGeneration,
-                    isUnproven);
+            return new Branch(group, lastVersion, committedGeneration, isUnproven);
         }
     }
 
@@ -77,11 +71,8 @@ record Envelope(
     record ApplyResponse(long generation) implements ClientMessage {}
 
     /** Fences a node for a {@link ForcedRecovery} and asks for what it knows, or else ends that fence. */
-    record RecoveryRequest(
-            @Ignorable long recoveryId, @Ignorable boolean isCancellation) implements Body {}
+    record RecoveryRequest(long recoveryId, boolean isCancellation) implements Body {}
 
-    record RecoveryResponse(
-            @Nullable VoterLog log,
-            CatalogVersion committedVersion,
-            @Ignorable long recoveryId) implements ClientMessage {}
+    record RecoveryResponse(@Nullable VoterLog log, CatalogVersion committedVersion, long recoveryId)
+            implements ClientMessage {}
 }

@@ -15,7 +15,7 @@ public record StoredGroup(VoterGroup group, @Nullable VoterLog log) {
         return getLogOrEmpty().computeLastState().version();
     }
 
-    /** Ignores the ancestors, which a node lacks if it got the group from an earlier release. */
+    /** Ignores the ancestors, which an earlier release did not store. */
     public boolean isOfGroup(VoterGroup other) {
         return group.computeFingerprint() == other.computeFingerprint();
     }

@@ -3,7 +3,6 @@ package dev.zaffre.catalog;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.zaffre.columnar.Hashing;
-import dev.zaffre.common.Ignorable;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -18,7 +17,7 @@ public record VoterGroup(
         GroupId id,
         List<Member> voters,
         LogState initialState,
-        @Ignorable @JsonSetter(nulls = Nulls.AS_EMPTY) List<Ancestor> ancestors) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Ancestor> ancestors) {
     /** Keeps the generations of a new era above those of the commits that it may lack. */
     private static final long GENERATION_GAP = 1_000_000_000;
 

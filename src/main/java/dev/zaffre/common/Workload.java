@@ -20,8 +20,8 @@ public record Workload(
         int application,
         boolean interactive,
         long interactiveCpuNanos,
-        @Ignorable long submissionMicros,
-        @Ignorable boolean hasUnrepeatableResult) {
+        long submissionMicros,
+        boolean hasUnrepeatableResult) {
     /** Work that belongs to no user. */
     public static final Workload SYSTEM =
             new Workload("", "default", 1, Long.MAX_VALUE, 0, true, 150_000_000, 0, false);

@@ -2,7 +2,6 @@ package dev.zaffre.dispatch;
 
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Ignorable;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Workload;
 import dev.zaffre.dispatch.layout.BackupSpec;
@@ -83,11 +82,7 @@ public final class ControlMessages {
 
     private ControlMessages() {}
 
-    public record Join(
-            NodeAddress address,
-            int threadCount,
-            long memoryLimit,
-            @Ignorable boolean warmingUp) {}
+    public record Join(NodeAddress address, int threadCount, long memoryLimit, boolean warmingUp) {}
 
     /**
      * Shows that the worker is alive.
@@ -103,7 +98,7 @@ public final class ControlMessages {
             long taskCount,
             long memoryBytes,
             long scanLatencyNanos,
-            @Ignorable boolean warmingUp) {
+            boolean warmingUp) {
         public static final Heartbeat IDLE = new Heartbeat(false, false, 0, 0, 0, false);
 
         /** Returns whether the coordinator would place work differently than after {@code previous}. */

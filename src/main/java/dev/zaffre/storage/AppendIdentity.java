@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * previous release are only REQUEST.
  */
 final class AppendIdentity {
-    private static final String SEPARATOR = ":";
+    private static final String SEPARATOR = Manifest.REQUEST_ID_SEPARATOR;
     private static final int CONTENT_FIELD = 1;
     private static final int FILE_FIELD = 2;
 
@@ -136,7 +137,7 @@ final class AppendIdentity {
                 .filter(entry -> entry.countRows() > 0)
                 .map(entry -> computeFileField(entry.requestIds()))
                 .collect(Collectors.toSet());
-        long storedCount = table.streamRequestIds("")
+        long storedCount = Stream.concat(table.streamRequestIds(""), table.getManifest().deletedRequestIds().stream())
                 .map(tag -> getField(tag, FILE_FIELD))
                 .filter(field -> !field.isEmpty() && fields.contains(field))
                 .distinct()

@@ -50,6 +50,7 @@ final class ClusterFounder {
 
     private final NodeOptions options;
     private final int minimumWorkerCount;
+    private final boolean mayFoundEmptyCluster;
     private final Transport transport;
     private final CatalogService catalog;
     private final CatalogClient client;
@@ -59,8 +60,7 @@ final class ClusterFounder {
     /** The grace period of the founding starts once enough workers have connected. */
     private volatile long graceStartNanos = startNanos;
 
-    private volatile String blocker =
-            "it has not joined a cluster. The first coordinator founds a new one once the other coordinators and coordinator.minimum_workers workers have connected";
+    private volatile String blocker;
 
     ClusterFounder(
             NodeOptions options,
@@ -77,6 +77,10 @@ final class ClusterFounder {
         this.client = client;
         this.blobs = blobs;
         this.holdings = holdings;
+        mayFoundEmptyCluster = options.configuration().get(StorageSettings.FOUNDING) == StorageSettings.FoundingMode.ON;
+        blocker = mayFoundEmptyCluster
+                ? "it has not joined a cluster. The first coordinator founds a new one once the other coordinators and coordinator.minimum_workers workers have connected"
+                : "it has not joined a cluster, and storage.founding is off. Start the nodes that have the catalog";
     }
 
     /** Returns whether the coordinator has no group, or a provisional one although a worker has a cluster's tables. */
@@ -135,7 +139,7 @@ final class ClusterFounder {
             if (isForced || hasEnoughCatalogs(newest.get(), holderIds.size(), workerIds)) {
                 migrateCatalog(newest.get(), isForced);
             }
-        } else if (workerIds.size() < Math.max(1, minimumWorkerCount)) {
+        } else if (!mayFoundEmptyCluster || workerIds.size() < Math.max(1, minimumWorkerCount)) {
             graceStartNanos = System.nanoTime();
             if (isForced) {
                 throw new ZaffreException(ErrorCode.BUSY, options.nodeId() + " has no catalog to recover: " + blocker);

@@ -279,8 +279,9 @@ public final class LocalImport {
         }
     }
 
-    private Manifest copyTable(SourceTable table) {
+    private Manifest copyTable(SourceTable table) throws IOException {
         Manifest manifest = assignWorkers(table.createManifest(0));
+        requireDecodable(manifest);
         forEachInParallel(IntStream.range(0, manifest.entries().size()).boxed().toList(), fileIndex -> {
             SourceFile file = table.getFiles().get(fileIndex);
             Manifest.Entry entry = manifest.entries().get(fileIndex);
@@ -292,6 +293,17 @@ public final class LocalImport {
             Files.delete(file.path());
         });
         return manifest;
+    }
+
+    private static void requireDecodable(Manifest manifest) throws IOException {
+        ManifestCodec.EncodedManifest encoded = ManifestCodec.encode(manifest);
+        try {
+            var _ = ManifestCodec.decode(
+                    encoded.blobIds(), id -> requireNonNull(encoded.newBlobs().get(id)));
+        } catch (ZaffreException e) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_CORRUPT, "The manifest of its source cannot be decoded: " + e.getMessage(), e);
+        }
     }
 
     private Manifest assignWorkers(Manifest manifest) {
@@ -316,8 +328,15 @@ public final class LocalImport {
                 directory.resolve(StorageDirectory.getDataName(entry.fileId())).toFile();
         File index =
                 directory.resolve(StorageDirectory.getIndexName(entry.fileId())).toFile();
-        return data.length() == entry.size()
-                && data.lastModified() <= index.lastModified()
+        return data.lastModified() <= index.lastModified() && hasDataAndIndex(directory, entry);
+    }
+
+    private static boolean hasDataAndIndex(StorageDirectory directory, Manifest.Entry entry) {
+        return directory
+                                .resolve(StorageDirectory.getDataName(entry.fileId()))
+                                .toFile()
+                                .length()
+                        == entry.size()
                 && directory.readIndex(entry.fileId()) != null;
     }
 
@@ -404,19 +423,33 @@ public final class LocalImport {
         }
     }
 
-    /** A table that is not imported again needs the workers that it was assigned to. */
+    /** A table that is not imported again needs the workers that it was assigned to, and those with its last copies. */
     private void requireAssignedWorkers(List<String> blobIds) {
         Manifest manifest = findManifest(blobIds);
         if (manifest == null) {
             return;
         }
         for (Manifest.Entry entry : manifest.entries()) {
-            if (entry.workerIds().stream().noneMatch(workers::containsKey)) {
-                throw new ZaffreException(
-                        ErrorCode.INVALID_CONFIGURATION,
-                        "%s is only on %s, but the workers would be %s. Start with more --workers, then drain them."
-                                .formatted(entry.name(), entry.workerIds(), workers.keySet()));
+            requireAnyWorker(entry, entry.workerIds());
+            List<String> omittedHolderIds = listHolderIds(omittedNodes, entry);
+            if (!omittedHolderIds.isEmpty() && listHolderIds(workers, entry).isEmpty()) {
+                requireAnyWorker(entry, omittedHolderIds);
             }
+        }
+    }
+
+    /** Ignores modification times, which a copy of the directory may not have preserved. */
+    private static List<String> listHolderIds(Map<String, StorageDirectory> directoriesById, Manifest.Entry entry) {
+        return List.copyOf(Maps.filterValues(directoriesById, directory -> hasDataAndIndex(directory, entry))
+                .keySet());
+    }
+
+    private void requireAnyWorker(Manifest.Entry entry, List<String> workerIds) {
+        if (workerIds.stream().noneMatch(workers::containsKey)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_CONFIGURATION,
+                    "%s is only on %s, but the workers would be %s. Start with more --workers, then drain them."
+                            .formatted(entry.name(), workerIds, workers.keySet()));
         }
     }
 

@@ -111,10 +111,17 @@ final class OfflineCatalog {
     void writeState(CatalogState previous, CatalogState state, ManifestCodec.BlobReader blobs) throws IOException {
         VoterGroup group = createGroup(CatalogRoot.of(state));
         Set<Long> fileIds = Sets.union(listFileIds(previous, blobs), listFileIds(state, blobs));
-        for (Map.Entry<Member, StorageDirectory> node : directoriesByNode.entrySet()) {
-            if (node.getKey().isCoordinator() || group.voters().contains(node.getKey())) {
-                for (String blobId : state.listBlobIds()) {
-                    node.getValue().writeBlob(blobs.readBlob(blobId));
+        for (String blobId : state.listBlobIds()) {
+            byte[] bytes;
+            try {
+                bytes = blobs.readBlob(blobId);
+            } catch (IOException _) {
+                // A missing manifest fails only its table, which listFileIds has logged.
+                continue;
+            }
+            for (Map.Entry<Member, StorageDirectory> node : directoriesByNode.entrySet()) {
+                if (node.getKey().isCoordinator() || group.voters().contains(node.getKey())) {
+                    node.getValue().writeBlob(bytes);
                 }
             }
         }

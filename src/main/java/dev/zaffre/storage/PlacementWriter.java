@@ -22,8 +22,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -95,29 +97,45 @@ final class PlacementWriter {
         TableSet tables = pins.getCurrent();
         CopySets ring = Holdings.createRing(
                 workerCalls.listEligibleWorkers(tables.getState().drainedWorkerIds()));
+        Placement repair = createRackRepair(ring);
         return ring.hasSeveralRacks()
                 && tables.listManifests().stream()
                         .flatMap(manifest -> manifest.parts().stream())
                         .flatMap(part -> part.entries().stream())
-                        .anyMatch(entry -> needsSecondRack(entry, ring));
+                        .anyMatch(entry -> !repair.selectWorkers(entry).equals(entry.workerIds()));
     }
 
     /** Gives a second rack to the files that were stored while only one was connected. Their first copies stay. */
     void spreadOverRacks(CatalogChange change) throws IOException {
-        reassignFiles(
-                change,
-                UnaryOperator.identity(),
-                ring -> entry -> needsSecondRack(entry, ring)
-                        ? ring.selectWorkers(
-                                entry.workerIds().getFirst(),
-                                entry.fileId() >>> 1,
-                                entry.workerIds().size())
-                        : entry.workerIds());
+        reassignFiles(change, UnaryOperator.identity(), this::createRackRepair);
     }
 
-    private boolean needsSecondRack(Manifest.Entry entry, CopySets ring) {
-        return ring.isConfinedToOneRack(entry.workerIds())
-                && !holdings.getHolders(entry.fileId()).isEmpty();
+    /** One repair takes at most half of a worker's available space, because one failed copy discards all others. */
+    private Placement createRackRepair(CopySets ring) {
+        Map<String, Long> remainingBytesByWorkerId = new HashMap<>();
+        holdings.listWorkers()
+                .forEach(worker -> remainingBytesByWorkerId.put(
+                        worker.id(), worker.report().availableBytes() / 2));
+        return entry -> {
+            List<String> assignedIds = entry.workerIds();
+            if (!ring.isConfinedToOneRack(assignedIds)
+                    || holdings.getHolders(entry.fileId()).isEmpty()) {
+                return assignedIds;
+            }
+            long copyBytes = Holdings.estimateCopyBytes(entry);
+            for (int offset = 0; offset < CopySets.NEIGHBOR_COUNT; offset++) {
+                List<String> workerIds =
+                        ring.selectWorkers(assignedIds.getFirst(), (entry.fileId() >>> 1) + offset, assignedIds.size());
+                List<String> targetIds = workerIds.stream()
+                        .filter(id -> !assignedIds.contains(id))
+                        .toList();
+                if (targetIds.stream().allMatch(id -> remainingBytesByWorkerId.getOrDefault(id, 0L) >= copyBytes)) {
+                    targetIds.forEach(id -> remainingBytesByWorkerId.merge(id, -copyBytes, Long::sum));
+                    return workerIds;
+                }
+            }
+            return assignedIds;
+        };
     }
 
     /** Stops a drained worker, unless a query may use it or a concurrent change has assigned files to it. */
@@ -162,16 +180,16 @@ final class PlacementWriter {
 
     /** Gives each file that the worker is assigned, or holds as a substitute, all of its replicas on other workers. */
     private void evacuateWorker(String workerId, CatalogChange change) throws IOException {
-        boolean hasUnknownCopies = holdings.findWorker(workerId) == null
-                && !change.readLatestTables().getState().drainedWorkerIds().contains(workerId);
+        boolean isDrained =
+                change.readLatestTables().getState().drainedWorkerIds().contains(workerId);
         reassignFiles(
                 change,
                 drainedIds -> Sets.union(drainedIds, Set.of(workerId)),
-                ring -> createEvacuation(workerId, hasUnknownCopies, ring));
+                ring -> createEvacuation(workerId, isDrained, ring));
     }
 
-    /** With {@code hasUnknownCopies}, the worker may be the substitute of any absent one. */
-    private Placement createEvacuation(String workerId, boolean hasUnknownCopies, CopySets ring) {
+    /** An absent worker may be a substitute for any file that lacks a copy, unless it {@code isDrained} already. */
+    private Placement createEvacuation(String workerId, boolean isDrained, CopySets ring) {
         List<String> eligibleIds = ring.getWorkerIds();
         if (eligibleIds.isEmpty()) {
             throw createRefusal(workerId, "no other worker is connected");
@@ -180,9 +198,10 @@ final class PlacementWriter {
         return entry -> {
             List<String> assignedIds = entry.workerIds();
             List<String> holders = holdings.getHolders(entry.fileId());
-            boolean mayBeSubstitute = hasUnknownCopies
+            boolean mayBeSubstitute = !isDrained
                     && holders.size() < assignedIds.size()
-                    && !assignedIds.stream().allMatch(ring::containsWorker);
+                    && (holders.isEmpty() || !assignedIds.stream().allMatch(ring::containsWorker))
+                    && holdings.findWorker(workerId) == null;
             if (!assignedIds.contains(workerId) && !holders.contains(workerId) && !mayBeSubstitute) {
                 return rebalancer.recordFile(assignedIds);
             }

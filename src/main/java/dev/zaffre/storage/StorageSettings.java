@@ -13,6 +13,12 @@ public final class StorageSettings {
         OFF
     }
 
+    /** The values of {@link #FOUNDING}. */
+    public enum FoundingMode {
+        ON,
+        OFF
+    }
+
     public static final Setting<CacheMode> COLUMN_CACHE = Setting.ofEnum(
             "storage.column_cache",
             "on or off: whether a worker keeps often read columns in its share of worker.cache_limit.",
@@ -21,6 +27,10 @@ public final class StorageSettings {
             "storage.writer",
             "The id of the coordinator that writes the first catalog of a new cluster. Default: the first of --coordinators.",
             "");
+    public static final Setting<FoundingMode> FOUNDING = Setting.ofEnum(
+            "storage.founding",
+            "on or off: whether a coordinator may found a new cluster if it reaches no node with a catalog. A local cluster sets off.",
+            FoundingMode.ON);
     public static final Setting<Duration> RESTORE_DELAY = Setting.ofDuration(
             "storage.restore_delay", "How long a worker is absent before other workers copy its files.", "1m");
     public static final Setting<Duration> DISK_TIMEOUT = Setting.ofDuration(
@@ -55,6 +65,7 @@ public final class StorageSettings {
             COMPACTION_INTERVAL,
             COLUMN_CACHE,
             WRITER,
+            FOUNDING,
             RESTORE_DELAY,
             DISK_TIMEOUT,
             REPAIR_RATE,

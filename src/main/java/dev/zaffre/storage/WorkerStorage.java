@@ -29,6 +29,7 @@ import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -59,6 +60,7 @@ public final class WorkerStorage implements AutoCloseable {
                     catalog.blobs(),
                     directory,
                     disk,
+                    Set.copyOf(options.coordinators()).size(),
                     configuration.get(StorageSettings.RECOVERY_TIMEOUT),
                     configuration.get(StorageSettings.REPAIR_RATE));
         } catch (IOException e) {

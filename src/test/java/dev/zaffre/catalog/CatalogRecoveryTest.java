@@ -153,12 +153,64 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    void anEarlierGroupWithoutCommitsYieldsToALaterVoter() {
+    void anEarlierGroupRefusesStatementsBesideALaterVoterUntilItsCatalogsAreDeleted() {
         restoreEarlierGroup();
         cluster.runFor(TIMEOUT);
 
         workers.getLast().start();
         cluster.runFor(TIMEOUT);
+
+        assertThat(first.readVersion()).isEmpty();
+        assertThat(second.readVersion()).isEmpty();
+        assertThat(first.getClient().describeVoters()).contains("[worker-2] has diverged");
+        cluster.listMachines().subList(0, 4).forEach(machine -> machine.restart(null));
+        assertAppends(first);
+    }
+
+    @Test
+    void oneAddedVoterOfAChangedCopyDoesNotReplaceTheCatalog() {
+        restoreEarlierGroup();
+        cluster.runFor(TIMEOUT);
+        CatalogVersion expected = first.readVersion().orElseThrow();
+
+        workers.getLast().start();
+        cluster.runFor(TIMEOUT);
+        workers.getLast().restart(null);
+        cluster.runFor(TIMEOUT);
+
+        assertThat(first.readVersion()).contains(expected);
+    }
+
+    @Test
+    void anEarlierGroupWithoutCommitsYieldsToMoreLaterVoters() {
+        workers.forEach(worker -> worker.isDrained = true);
+        history.runFor(TIMEOUT);
+        SimulatedCluster backup = new SimulatedCluster(cluster);
+        workers.forEach(worker -> worker.isDrained = false);
+        history.runFor(TIMEOUT);
+        assertAppends(first);
+        history.runFor(Duration.ofSeconds(2));
+        workers.forEach(Machine::kill);
+        cluster.listCoordinators().forEach(machine -> machine.restart(backup.getMachine(machine.id).disk));
+        cluster.runFor(TIMEOUT);
+
+        workers.forEach(Machine::start);
+        cluster.runFor(TIMEOUT);
+
+        assertAppends(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void theLastCommitSurvivesACopyThatLacksOnlyThatCommit(boolean isCopyOffline, boolean isOffline) {
+        SimulatedCluster copy = new SimulatedCluster(cluster);
+        restartCluster(copy, isCopyOffline);
+        copy.runFor(TIMEOUT);
+        assertAppends(first);
+        history.runFor(Duration.ofSeconds(2));
+        workers.getLast().disk = copy.getMachine(workers.getLast().id).disk;
+
+        restartCluster(cluster, isOffline);
 
         assertAppends(first);
     }

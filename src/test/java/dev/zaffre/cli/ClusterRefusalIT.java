@@ -55,6 +55,7 @@ class ClusterRefusalIT {
         softly.assertThat(ClusterState.read(stateDirectory).getNodes(Role.WORKER))
                 .map(NodeEntry::id)
                 .containsExactly("worker-1", "worker-2");
+        checkLaunchedNodesKeepTheCatalog();
         stopCluster();
         softly.assertThat(ZaffreCommand.run("cluster", "restart-node", "coordinator-0", "--state-dir", stateDirectory)
                         .errorOutput())
@@ -80,6 +81,21 @@ class ClusterRefusalIT {
                 "--duration=1s",
                 "--fault-gap=1h");
         softly.assertThat(bench.errorOutput()).contains("need 2 live copies of every file, but table store has 1");
+    }
+
+    /** The added worker gets the directory of the drained one. */
+    private void checkLaunchedNodesKeepTheCatalog() throws Exception {
+        long pid = ClusterState.read(stateDirectory)
+                .getNodes(Role.COORDINATOR)
+                .getFirst()
+                .pid();
+        softly.assertThat(Files.readString(Path.of("/proc/" + pid + "/cmdline")))
+                .contains("storage.founding=off");
+
+        Path catalogFile = stateDirectory.resolve("nodes/worker-0/tables/catalog");
+        byte[] catalog = Files.readAllBytes(catalogFile);
+        runCommand("cluster", "add-worker").assertSuccess();
+        softly.assertThat(catalogFile.resolveSibling("catalog.old")).hasBinaryContent(catalog);
     }
 
     private void checkStartBesideARunningNode() throws Exception {

@@ -18,6 +18,7 @@ import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -151,6 +152,38 @@ class CommitSafetyTest {
                 "each rack has one copy",
                 () -> countCopies("worker-2") == 1 && countCopies("worker-0", "worker-1") == 1);
         assertThat(cluster.readTable("t")).hasToString("[[1]]");
+    }
+
+    @Test
+    void aSecondRackIsSentOnlyTheFilesThatItHasSpaceFor() {
+        cluster.setSetting("node.rack", "a");
+        cluster.startNodes(2);
+        for (int id = 0; id < 4; id++) {
+            addTable("t" + id, writeSource(id, 2));
+        }
+        cluster.setSetting("node.rack", "b");
+        CompletableFuture<Integer> copyCount = new CompletableFuture<>();
+
+        try (Transport _ = cluster.startCountingWorker("worker-2", 24 << 10, copyCount)) {
+            assertThat(copyCount).succeedsWithin(TIMEOUT).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aStoppedWorkerIsNotDrainedWhileAnAssignedWorkerHasLostTheOnlyCopy() throws IOException {
+        cluster.startNodes(3);
+        addTable("t", writeSource(2, 1));
+        String holderId = findHolderId();
+        cluster.startWorker("worker-3");
+        waitForVoterCount(5);
+        cluster.stopNode(holderId);
+        cluster.eraseDisk(holderId);
+        cluster.startWorker(holderId);
+        List.of(holderId, "worker-3").forEach(cluster::waitUntilCaughtUp);
+        cluster.stopNode("worker-3");
+
+        assertThatThrownBy(() -> cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange("worker-3")))
+                .hasMessageContaining("no live worker has a copy");
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableSummary;
 import dev.zaffre.storage.WorkerAdministration.WorkerChange;
+import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
@@ -163,6 +164,50 @@ class LocalImportTest {
         startCluster(1, 1);
 
         assertThat(cluster.getWriter().isDrained("worker-1")).isTrue();
+    }
+
+    @Test
+    void aWorkerWithTheLastCopyOfAFileIsNotOmitted() throws IOException {
+        startCluster(2, 2);
+        storeTable(Action.ADD, "t");
+        cluster.close();
+        cluster.eraseDisk("worker-0");
+
+        assertThatThrownBy(() -> importAgain(2, 2, 1, 1)).hasMessageContaining("is only on [worker-1]");
+    }
+
+    @Test
+    void aSourceWithAnUndecodableManifestKeepsTheStoredVersion() {
+        writeSource("data/t", 2);
+        cluster.importTables(1, 1);
+        DuckDb.writeParquet(root.resolve("data/t/wide.parquet"), "SELECT 3 AS id, 1 AS " + "c".repeat(60_000));
+
+        assertThat(cluster.importTables(1, 1)).singleElement().asString().contains("keeps its stored version");
+
+        cluster.startNodes(1);
+        assertHasStoredRow("t");
+    }
+
+    @Test
+    void aMissingManifestDoesNotPreventTheImportOfOtherTables() throws IOException {
+        startCluster(1, 1);
+        storeTable(Action.ADD, "u");
+        cluster.close();
+        cluster.copyDisk(WRITER, "backup");
+        for (String nodeId : List.of(WRITER, "worker-0")) {
+            for (Path path : cluster.listFiles(nodeId, ".manifest")) {
+                Files.delete(path);
+            }
+        }
+        writeSource("data/t", 2);
+
+        cluster.importTables(1, 1);
+
+        for (Path path : cluster.listFiles("backup", ".manifest")) {
+            new StorageDirectory(root.resolve(WRITER)).writeBlob(Files.readAllBytes(path));
+        }
+        cluster.startNodes(1);
+        List.of("t", "u").forEach(this::assertHasStoredRow);
     }
 
     private void importAgain(int previousWorkerCount, int previousReplicaCount, int workerCount, int replicaCount) {

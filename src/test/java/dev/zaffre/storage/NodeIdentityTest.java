@@ -94,6 +94,22 @@ class NodeIdentityTest {
     }
 
     @Test
+    void noClusterIsFoundedIfFoundingIsOff() throws IOException {
+        cluster.setSetting("storage.founding", "off");
+        cluster.eraseDisk(WRITER);
+        cluster.startWorker("worker-1");
+        CoordinatorStorage coordinator = cluster.startCoordinator(WRITER);
+
+        assertThatThrownBy(() -> cluster.call(WRITER, CatalogAdministration.RECOVER_CLUSTER, Empty.INSTANCE))
+                .hasMessageContaining("storage.founding is off");
+
+        cluster.startWorker("worker-0");
+        StorageCluster.waitForLease(coordinator);
+        cluster.waitUntilCaughtUp("worker-0");
+        assertThat(cluster.readTable("t")).hasSize(1);
+    }
+
+    @Test
     @ExpectedToFail("Enough nodes that all have empty disks cannot be told from a new cluster")
     void emptyNodesDoNotHideTheTablesOfAbsentOnes() throws IOException {
         cluster.setSetting("storage.recovery_timeout", "100ms");
@@ -131,7 +147,7 @@ class NodeIdentityTest {
 
     private static void sendEmptyReport(Transport worker, NodeAddress coordinator) {
         StorageMessages.Report report = new StorageMessages.Report(
-                worker.getAddress(), "", null, Set.of(), Set.of(), Set.of(), Set.of(), false, null);
+                worker.getAddress(), "", null, Set.of(), Set.of(), Set.of(), Set.of(), false, Long.MAX_VALUE);
         worker.connect(coordinator)
                 .call(StorageMessages.REPORT, report, Duration.ofSeconds(30))
                 .join();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
@@ -16,6 +17,9 @@ import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.TableAdministration.TableList;
+import dev.zaffre.storage.manifest.CatalogState;
+import dev.zaffre.storage.manifest.ManifestCodec;
+import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
@@ -23,7 +27,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -287,6 +294,24 @@ class ReplicationTest {
     }
 
     @Test
+    void aRestartedWorkerKeepsReplacedFilesForADisconnectedCoordinator() {
+        cluster.setSetting("storage.report_interval", "50ms");
+        cluster.startNodes(3);
+        cluster.addCoordinator("coordinator-1");
+        var coordinatorAddresses = cluster.listCoordinatorAddresses();
+        cluster.stopNode("coordinator-1");
+        changeTable(Action.REPLACE, "t", 1_000);
+
+        cluster.stopNode("worker-0");
+        cluster.startWorker("worker-0", coordinatorAddresses);
+        cluster.waitUntilCaughtUp("worker-0");
+
+        assertThat(countCopies()).isEqualTo(2 * 2 * FILE_COUNT);
+        cluster.addCoordinator("coordinator-1");
+        waitUntil("unneeded copies are deleted", () -> countCopies() == 2 * FILE_COUNT);
+    }
+
+    @Test
     void confirmedChangeSurvivesOldDisksAndARepeatedImport() throws IOException {
         cluster.copyDisk(WRITER, "old-coordinator");
         cluster.copyDisk("worker-0", "old-worker");
@@ -396,9 +421,9 @@ class ReplicationTest {
     }
 
     @Test
-    void aStoredManifestThatCannotBeDecodedFailsOnlyItsTable() {
-        writeLongColumnName(cluster.getDataDirectory().resolve("wide"));
-        cluster.importTables(3, 2);
+    void aStoredManifestThatCannotBeDecodedFailsOnlyItsTable() throws IOException {
+        storeUnverifiedTable(
+                "wide", writeLongColumnName(cluster.getDataDirectory().resolve("wide")));
         cluster.importTables(3, 2);
 
         cluster.startNodes(3);
@@ -477,6 +502,24 @@ class ReplicationTest {
         cluster.startWorker("worker-2");
         changeTable(Action.ADD, "u", 1_000);
         assertThat(cluster.readTable("t")).isEqualTo(createRows(0));
+    }
+
+    /** Adds a table to the catalog of the stopped cluster, as a release that did not decode its manifest first. */
+    private void storeUnverifiedTable(String name, Path source) throws IOException {
+        StorageDirectory writer = new StorageDirectory(root.resolve(WRITER));
+        ManifestCodec.EncodedManifest encoded = ManifestCodec.encode(SourceTable.open(name, source)
+                .convert(writer.createStagingDirectory())
+                .createManifest(0));
+        for (byte[] blob : encoded.newBlobs().values()) {
+            writer.writeBlob(blob);
+        }
+        OfflineCatalog catalog = new OfflineCatalog(
+                Map.of(WRITER, writer), Maps.toMap(WORKERS, id -> new StorageDirectory(root.resolve(id))), Map.of());
+        CatalogState previous = catalog.readState(writer::readBlob);
+        Map<String, List<String>> blobIdsByTable = new HashMap<>(previous.blobIdsByTable());
+        blobIdsByTable.put(name, encoded.blobIds());
+        catalog.writeState(
+                previous, new CatalogState(WORKERS, Set.of(), blobIdsByTable, previous.imports()), writer::readBlob);
     }
 
     private void restartWorker(String id) {

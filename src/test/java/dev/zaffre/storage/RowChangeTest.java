@@ -160,6 +160,28 @@ class RowChangeTest {
     }
 
     @Test
+    void anAppendOnTheWorkersIsRecognizedByItsDeletedFilesWhileItHasRows() {
+        for (int index = 0; index < 3; index++) {
+            writeSource("worker-" + index + "/plain", selectIds(600 + index, 601 + index));
+            writeSource("worker-" + index + "/replacing", selectIds(700 + index, 701 + index));
+        }
+        Source plain = new Source("plain", true, 0);
+        Source replacing = new Source("replacing", true, 0);
+        append(plain, null, null);
+        append(replacing, "id >= 700", null);
+        delete("id IN (600, 700)");
+        delete("id = 601");
+
+        cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerAdministration.WorkerChange("worker-2"));
+        cluster.stopNode("worker-2");
+
+        assertThat(append(plain, null, null)).isEqualTo(REPEAT);
+        assertThatThrownBy(() -> append(replacing, "id >= 700", null)).hasMessageContaining("already appended");
+        delete("id = 602");
+        assertThat(append(plain, null, null)).isEqualTo(new RowCounts(2, 0, false));
+    }
+
+    @Test
     void aDeletionRewritesOnlyThePartlyMatchingFilesAndEarlierQueriesKeepTheirRows() {
         List<Long> fileIds = listFileIds();
         try (TableSnapshot earlier = cluster.getWriter().pinTables()) {

@@ -113,12 +113,25 @@ final class StorageCluster implements AutoCloseable {
         return coordinator.storage();
     }
 
+    List<NodeAddress> listCoordinatorAddresses() {
+        return coordinators.values().stream()
+                .map(coordinator -> coordinator.transport().getAddress())
+                .toList();
+    }
+
     void startWorker(String id) {
+        startWorker(id, List.of());
+    }
+
+    void startWorker(String id, List<NodeAddress> coordinatorAddresses) {
         Metrics metrics = new Metrics();
         Transport transport = new Transport(createOptions(id), metrics);
         MemoryPool pool = new MemoryPool("worker.cache_limit", cacheLimit);
-        Worker worker =
-                new Worker(transport, new WorkerStorage(createOptions(id), transport, pool, metrics), pool, metrics);
+        Worker worker = new Worker(
+                transport,
+                new WorkerStorage(createOptions(id, coordinatorAddresses), transport, pool, metrics),
+                pool,
+                metrics);
         transport.start();
         workers.put(id, worker);
         coordinators.values().forEach(coordinator -> connect(worker, coordinator));
@@ -157,6 +170,17 @@ final class StorageCluster implements AutoCloseable {
         return joinWithoutFiles(transport, 0);
     }
 
+    /** Connects a worker that completes {@code copyCount} with the size of its first copy request, and never responds. */
+    Transport startCountingWorker(String id, long availableBytes, CompletableFuture<Integer> copyCount) {
+        Transport transport = new Transport(createOptions(id), new Metrics());
+        transport.registerHandler(StorageMessages.COPY_FILES, (_, request, _) -> {
+            copyCount.complete(request.copies().size());
+            return new CompletableFuture<>();
+        });
+        transport.registerHandler(StorageMessages.RECONCILE, (_, _, _) -> {});
+        return joinWithoutFiles(transport, availableBytes);
+    }
+
     private Transport joinWithoutFiles(Transport transport, long availableBytes) {
         transport.start();
         transport
@@ -165,7 +189,7 @@ final class StorageCluster implements AutoCloseable {
                         StorageMessages.REPORT,
                         new StorageMessages.Report(
                                 transport.getAddress(),
-                                "",
+                                settings.getOrDefault("node.rack", ""),
                                 null,
                                 Set.of(),
                                 Set.of(),
@@ -339,7 +363,19 @@ final class StorageCluster implements AutoCloseable {
     }
 
     private NodeOptions createOptions(String id) {
+        return createOptions(id, List.of());
+    }
+
+    private NodeOptions createOptions(String id, List<NodeAddress> coordinatorAddresses) {
         return new NodeOptions(
-                id, root.resolve(id), "127.0.0.1", "127.0.0.1", 0, 0, null, List.of(), new Configuration(settings));
+                id,
+                root.resolve(id),
+                "127.0.0.1",
+                "127.0.0.1",
+                0,
+                0,
+                null,
+                coordinatorAddresses,
+                new Configuration(settings));
     }
 }

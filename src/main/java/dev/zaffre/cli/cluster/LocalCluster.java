@@ -8,10 +8,14 @@ import com.google.common.io.MoreFiles;
 import dev.zaffre.cli.NodeDirectoryLock;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.PrivateDirectories;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.LookupSettings;
 import dev.zaffre.lookup.redis.RedisConfiguration;
 import dev.zaffre.storage.LocalImport;
+import dev.zaffre.storage.manifest.CatalogFile;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -177,6 +181,10 @@ public final class LocalCluster {
             String id = chooseWorkerIds(previous.options().workerCount() + 1, Set.of())
                     .getLast();
             NodeEntry node = planNode(previous.options(), id, Role.WORKER, ports.getFirst(), ports.getLast(), null);
+            try (Closeable _ = NodeDirectoryLock.lockDirectory(
+                    PrivateDirectories.createDirectory(Path.of(node.directory())), id)) {
+                new CatalogFile(new StorageDirectory(Path.of(node.directory()))).archiveFile();
+            }
             nodes.add(node);
             ClusterState cluster = previous.withNodes(nodes);
             StartingNode startingNode = new NodeLauncher(cluster, 0).launchNode(node);

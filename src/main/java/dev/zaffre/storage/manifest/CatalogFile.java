@@ -5,6 +5,9 @@ import dev.zaffre.catalog.StoredGroup;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,14 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
     @Override
     public void retainFiles() throws IOException {
         recordHistory(ThreadLocalRandom.current().nextLong());
+    }
+
+    /** Renames the file of a stopped node, if it has one, so that the node adopts the catalog of the cluster that it joins. */
+    public void archiveFile() throws IOException {
+        Path file = directory.resolve(StorageDirectory.CATALOG_NAME);
+        if (Files.exists(file)) {
+            Files.move(file, directory.resolve(StorageDirectory.CATALOG_NAME + ".old"), StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     private void recordHistory(long historyId) throws IOException {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * of a rack loses no file, and few combinations of workers hold every copy of one. Immutable.
  */
 public final class CopySets {
-    private static final int NEIGHBOR_COUNT = 4;
+    public static final int NEIGHBOR_COUNT = 4;
     private static final int LARGE_CLUSTER_WORKER_COUNT = 16;
 
     private final Map<String, String> racksByWorkerId;
@@ -100,12 +100,18 @@ public final class CopySets {
         }
         long remainingCount =
                 assignedIds.stream().filter(id -> !lostIds.contains(id)).count();
-        return Stream.concat(holderIds.stream(), listCopySet(source.get(), replicaCount).stream())
+        Comparator<String> order = Comparator.comparing(
+                        (String id) -> !id.equals(source.get()) && shareRack(id, source.get()))
+                .thenComparing(id -> !holderIds.contains(id))
+                .thenComparingLong(id -> Hashing.combine(entry.fileId(), id.hashCode()));
+        List<String> preferredIds = Stream.concat(holderIds.stream(), listCopySet(source.get(), replicaCount).stream())
+                .toList();
+        // The rest of the ring is visited only if too few of the preferred workers can hold the file.
+        return Stream.of(preferredIds, workerIds)
+                .flatMap(ids -> ids.stream()
+                        .filter(id -> containsWorker(id) && !assignedIds.contains(id) && canHold.test(id))
+                        .sorted(order))
                 .distinct()
-                .filter(id -> containsWorker(id) && !assignedIds.contains(id) && canHold.test(id))
-                .sorted(Comparator.comparing((String id) -> !id.equals(source.get()) && shareRack(id, source.get()))
-                        .thenComparing(id -> !holderIds.contains(id))
-                        .thenComparingLong(id -> Hashing.combine(entry.fileId(), id.hashCode())))
                 .limit(Math.max(0, replicaCount - remainingCount))
                 .toList();
     }

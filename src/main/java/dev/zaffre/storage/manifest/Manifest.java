@@ -20,6 +20,7 @@ import java.util.Map;
  * @param isModified whether rows were appended or deleted since the table was added or replaced
  * @param parts the files in table order; consecutive versions share the parts that a change does not touch
  * @param namedRequests the recent appends with an explicit request id, oldest first
+ * @param deletedRequestIds the {@link Entry#requestIds} of source files without remaining rows, whose appends still have rows
  */
 public record Manifest(
         TableSchema schema,
@@ -28,14 +29,18 @@ public record Manifest(
         boolean isModified,
         List<ManifestPart> parts,
         List<NamedRequest> namedRequests,
-        List<ColumnUnit> durationUnits) {
+        List<ColumnUnit> durationUnits,
+        List<String> deletedRequestIds) {
+    /** Separates the fields of each of {@link Entry#requestIds}, of which the last identifies a source file. */
+    public static final String REQUEST_ID_SEPARATOR = ":";
+
     public Manifest(
             TableSchema schema,
             int replicaCount,
             List<String> clusteringKey,
             boolean isModified,
             List<ManifestPart> parts) {
-        this(schema, replicaCount, clusteringKey, isModified, parts, List.of(), List.of());
+        this(schema, replicaCount, clusteringKey, isModified, parts, List.of(), List.of(), List.of());
     }
 
     /**
@@ -137,22 +142,41 @@ public record Manifest(
     }
 
     public Manifest withParts(List<ManifestPart> newParts) {
-        return new Manifest(schema, replicaCount, clusteringKey, isModified, newParts, namedRequests, durationUnits);
+        return new Manifest(
+                schema,
+                replicaCount,
+                clusteringKey,
+                isModified,
+                newParts,
+                namedRequests,
+                durationUnits,
+                deletedRequestIds);
     }
 
     public Manifest withReplicaCount(int newReplicaCount) {
-        return new Manifest(schema, newReplicaCount, clusteringKey, isModified, parts, namedRequests, durationUnits);
+        return new Manifest(
+                schema,
+                newReplicaCount,
+                clusteringKey,
+                isModified,
+                parts,
+                namedRequests,
+                durationUnits,
+                deletedRequestIds);
     }
 
     public Manifest withClusteringKey(List<String> newKey) {
-        return new Manifest(schema, replicaCount, newKey, isModified, parts, namedRequests, durationUnits);
+        return new Manifest(
+                schema, replicaCount, newKey, isModified, parts, namedRequests, durationUnits, deletedRequestIds);
     }
 
     public Manifest withNamedRequests(List<NamedRequest> newRequests) {
-        return new Manifest(schema, replicaCount, clusteringKey, isModified, parts, newRequests, durationUnits);
+        return new Manifest(
+                schema, replicaCount, clusteringKey, isModified, parts, newRequests, durationUnits, deletedRequestIds);
     }
 
     public Manifest withDurationUnits(List<ColumnUnit> newUnits) {
-        return new Manifest(schema, replicaCount, clusteringKey, isModified, parts, namedRequests, newUnits);
+        return new Manifest(
+                schema, replicaCount, clusteringKey, isModified, parts, namedRequests, newUnits, deletedRequestIds);
     }
 }

@@ -3,7 +3,6 @@ package dev.zaffre.storage.manifest;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
@@ -29,18 +28,15 @@ public final class ManifestCodec {
         byte[] readBlob(String blobId) throws IOException;
     }
 
-    /** An empty list is not written, so that the header of most tables stays readable by the previous release. */
+    /** The nullable components are absent from the headers that an earlier release stored. */
     private record Header(
             TableSchema schema,
             int replicaCount,
             List<String> clusteringKey,
             boolean isModified,
-
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-            List<NamedRequest> namedRequests,
-
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-            List<ColumnUnit> durationUnits) {
+            @Nullable List<NamedRequest> namedRequests,
+            @Nullable List<ColumnUnit> durationUnits,
+            @Nullable List<String> deletedRequestIds) {
         Header {
             requireNonNull(schema, "schema");
             clusteringKey = List.copyOf(clusteringKey);
@@ -59,7 +55,8 @@ public final class ManifestCodec {
                         manifest.clusteringKey(),
                         manifest.isModified(),
                         manifest.namedRequests(),
-                        manifest.durationUnits()),
+                        manifest.durationUnits(),
+                        manifest.deletedRequestIds()),
                 newBlobs));
         for (ManifestPart part : manifest.parts()) {
             blobIds.add(part.blobId() != null ? part.blobId() : addBlob(part, newBlobs));
@@ -97,7 +94,8 @@ public final class ManifestCodec {
                 header.isModified(),
                 List.copyOf(parts),
                 requireNonNullElse(header.namedRequests(), List.of()),
-                requireNonNullElse(header.durationUnits(), List.of()));
+                requireNonNullElse(header.durationUnits(), List.of()),
+                requireNonNullElse(header.deletedRequestIds(), List.of()));
     }
 
     private static ManifestPart compactPart(ManifestPart part, String blobId) {

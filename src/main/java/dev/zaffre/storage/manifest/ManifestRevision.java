@@ -4,16 +4,20 @@ import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 
-/** Builds the next version of a table, and visits only the parts of its manifest that change. Not thread-safe. */
+/** Builds the next version of a table, and rebuilds only the parts of its manifest that change. Not thread-safe. */
 public final class ManifestRevision {
     private final ManifestIndex base;
     private final Map<Long, List<Manifest.Entry>> replacementsByFileId = new HashMap<>();
     private final List<Manifest> sources = new ArrayList<>();
+    private final Set<String> replacedRequestIds = new HashSet<>();
     private List<NamedRequest> namedRequests;
     private long removedRowCount;
 
@@ -26,6 +30,7 @@ public final class ManifestRevision {
     /** Puts {@code outputs}, which have some or all of the rows of {@code inputs}, at the position of the last input. */
     public void replaceFiles(List<Manifest.Entry> inputs, List<Manifest.Entry> outputs) {
         inputs.forEach(input -> replacementsByFileId.put(input.fileId(), List.of()));
+        inputs.forEach(input -> replacedRequestIds.addAll(input.requestIds()));
         replacementsByFileId.put(inputs.getLast().fileId(), outputs);
         removedRowCount += Manifest.countRows(inputs) - Manifest.countRows(outputs);
     }
@@ -71,7 +76,35 @@ public final class ManifestRevision {
                 previous.isModified() || removedRowCount > 0 || sources.size() > 1,
                 parts,
                 namedRequests,
-                DurationUnits.mergeUnits(Lists.transform(sources, Manifest::durationUnits)));
+                DurationUnits.mergeUnits(Lists.transform(sources, Manifest::durationUnits)),
+                removedRowCount == 0 ? previous.deletedRequestIds() : listDeletedRequestIds(parts));
+    }
+
+    private List<String> listDeletedRequestIds(List<ManifestPart> parts) {
+        Set<String> deletedIds = new TreeSet<>(base.getManifest().deletedRequestIds());
+        replacedRequestIds.stream()
+                .filter(id -> !id.equals(removeFileField(id)))
+                .forEach(deletedIds::add);
+        if (deletedIds.isEmpty()) {
+            return List.of();
+        }
+        Set<String> remainingAppends = new HashSet<>();
+        parts.stream()
+                .flatMap(part -> part.entries().stream())
+                .flatMap(entry -> entry.requestIds().stream())
+                .forEach(id -> {
+                    deletedIds.remove(id);
+                    remainingAppends.add(removeFileField(id));
+                });
+        return deletedIds.stream()
+                .filter(id -> remainingAppends.contains(removeFileField(id)))
+                .toList();
+    }
+
+    /** Returns what the request ids of all source files of one append have in common. */
+    private static String removeFileField(String requestId) {
+        int index = requestId.lastIndexOf(Manifest.REQUEST_ID_SEPARATOR);
+        return index < 0 ? requestId : requestId.substring(0, index + 1);
     }
 
     private List<ManifestPart> createParts(List<Manifest.Entry> appended, List<Column> columns) {

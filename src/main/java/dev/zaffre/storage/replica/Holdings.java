@@ -32,13 +32,12 @@ public final class Holdings {
 
         /** Returns whether the worker holds the file of {@code entry} on a working disk, or has space for it and its index. */
         boolean canHold(Manifest.Entry entry) {
-            Long availableBytes = report.availableBytes();
             return !report.hasDiskFailed()
-                    && (availableBytes == null
-                            || availableBytes > entry.size() + entry.size() / 8
-                            || heldFileIds.contains(entry.fileId()));
+                    && (report.availableBytes() > estimateCopyBytes(entry) || heldFileIds.contains(entry.fileId()));
         }
     }
+
+    private static final long DISK_BLOCK_BYTES = 4096;
 
     private final long startNanos = System.nanoTime();
     /** Written under the lock. Each list is immutable and sorted. */
@@ -63,6 +62,11 @@ public final class Holdings {
     /** {@code isReferenced} tells the files of the tables in use from those that an import is still storing. */
     public Holdings(LongPredicate isReferenced) {
         this.isReferenced = isReferenced;
+    }
+
+    /** Returns the disk space for a file and its index, each with a partly used block. */
+    public static long estimateCopyBytes(Manifest.Entry entry) {
+        return entry.size() + entry.size() / 8 + 2 * DISK_BLOCK_BYTES;
     }
 
     /** Returns the ring on which files are assigned to {@code workers}. */

@@ -63,7 +63,7 @@ public final class Reconciler {
     private final GarbageCollector<Long> collector;
     private final FileStore files;
     private final DiskMonitor disk;
-    private final Reporter reporter = new Reporter(() -> getFiles().listHeldFileIds(), this::createReport);
+    private final Reporter reporter;
     private final Semaphore roundRequests = new Semaphore(0);
     private final CompletableFuture<Boolean> verified = new CompletableFuture<>();
     private final CompletableFuture<Boolean> sourceWaitExpired = new CompletableFuture<>();
@@ -81,6 +81,7 @@ public final class Reconciler {
             BlobStore blobs,
             StorageDirectory directory,
             DiskMonitor disk,
+            int coordinatorCount,
             Duration recoveryTimeout,
             long repairRate)
             throws IOException {
@@ -90,6 +91,7 @@ public final class Reconciler {
         this.disk = disk;
         this.recoveryTimeout = recoveryTimeout;
         this.repairRate = repairRate;
+        reporter = new Reporter(coordinatorCount, () -> getFiles().listHeldFileIds(), this::createReport);
         collector = GarbageCollector.ofDataFiles(directory);
         files = new FileStore(directory, collector::protectFile, () -> {
             reporter.reportToAll();

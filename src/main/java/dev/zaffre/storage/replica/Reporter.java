@@ -26,6 +26,8 @@ final class Reporter {
     /** The queries of a coordinator without workers have all failed by then. */
     private static final Duration MAX_ABSENCE = Duration.ofMinutes(1);
 
+    private final long startNanos = System.nanoTime();
+    private final int coordinatorCount;
     private final Supplier<Set<Long>> listHeldFileIds;
     private final BiFunction<Set<Long>, Set<Long>, Report> createReport;
     private final Map<Connection, Set<Long>> reportedFileIdsByCoordinator = new ConcurrentHashMap<>();
@@ -33,8 +35,12 @@ final class Reporter {
     /** By node id, the last connection on which each coordinator has answered. */
     private final Map<String, Connection> recentCoordinators = new ConcurrentHashMap<>();
 
-    /** {@code createReport} takes the ids of the added and of the removed files. */
-    Reporter(Supplier<Set<Long>> listHeldFileIds, BiFunction<Set<Long>, Set<Long>, Report> createReport) {
+    /** {@code coordinatorCount} is the configured number. {@code createReport} takes the ids of the added and of the removed files. */
+    Reporter(
+            int coordinatorCount,
+            Supplier<Set<Long>> listHeldFileIds,
+            BiFunction<Set<Long>, Set<Long>, Report> createReport) {
+        this.coordinatorCount = coordinatorCount;
         this.listHeldFileIds = listHeldFileIds;
         this.createReport = createReport;
     }
@@ -49,7 +55,9 @@ final class Reporter {
 
     /** Returns whether {@code responders} are all coordinators that may have queries, also those that have disconnected. */
     boolean includesEveryCoordinator(Set<Connection> responders) {
-        return responders.containsAll(recentCoordinators.values());
+        // Any configured coordinator may have been connected to the previous process of this worker.
+        return responders.containsAll(recentCoordinators.values())
+                && (responders.size() >= coordinatorCount || System.nanoTime() - startNanos > MAX_ABSENCE.toNanos());
     }
 
     /** Blocks for the responses; that of a coordinator that did not respond in time is absent. */

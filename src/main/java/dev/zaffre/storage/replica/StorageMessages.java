@@ -2,7 +2,6 @@ package dev.zaffre.storage.replica;
 
 import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.common.Ignorable;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.manifest.Format3Catalog;
 import dev.zaffre.storage.manifest.GarbageCollector;
@@ -46,7 +45,7 @@ public final class StorageMessages {
      * @param clusterId absent until the worker has joined a cluster that has had a change
      * @param addedFileIds the files that it holds and did not at its previous report on this connection
      * @param damagedFileIds files that occupy its disk but that it does not serve
-     * @param availableBytes the space for further copies; absent from a worker of an earlier release
+     * @param availableBytes the space for further copies
      */
     public record Report(
             NodeAddress address,
@@ -56,8 +55,8 @@ public final class StorageMessages {
             Set<Long> addedFileIds,
             Set<Long> removedFileIds,
             Set<Long> damagedFileIds,
-            @Ignorable boolean hasDiskFailed,
-            @Ignorable @Nullable Long availableBytes) {}
+            boolean hasDiskFailed,
+            long availableBytes) {}
 
     /**
      * One coordinator's view.

@@ -16,6 +16,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +85,16 @@ class CopySetsTest {
         for (List<String> workerIds : placeFiles(CopySets.withoutRacks(racks.keySet()), 50, replicaCount)) {
             assertSpansRacks(adding.includeWorker(workerIds, "worker-0"), racks, replicaCount);
         }
+    }
+
+    @Test
+    void aSubstituteIsInTheRackOfTheRemainingCopyIfTheOtherRacksAreFull() {
+        CopySets ring = new CopySets(Map.of("worker-1", "b", "worker-2", "b", "worker-3", "a"));
+        Manifest.Entry entry = new Manifest.Entry(1, "t/a", 0, List.of("worker-0", "worker-1"), List.of(), Map.of());
+
+        assertThat(ring.selectSubstitutes(
+                        entry, 2, Set.of("worker-0"), List.of("worker-1"), id -> !id.equals("worker-3")))
+                .containsExactly("worker-2");
     }
 
     private static void assertSpansRacks(List<String> workerIds, Map<String, String> racks, int replicaCount) {

@@ -40,6 +40,6 @@ class HoldingsTest {
                         Set.of(),
                         Set.of(),
                         hasDiskFailed,
-                        null));
+                        Long.MAX_VALUE));
     }
 }
