@@ -29,6 +29,10 @@ import java.util.stream.Collectors;
  * of the {@link WorkerGrid} passes each message to one worker in each part of it, and serves its own part likewise.
  */
 public final class DispatchTree {
+    /** A {@link ControlMessages#RELEASE} that bypasses the tree. Its response covers the receiver alone. */
+    public static final RequestType<AttemptId, Usage> DIRECT_RELEASE =
+            new RequestType<>("control.direct_release", AttemptId.class, Usage.class);
+
     /** A worker that is responsible for {@code range}, which is at {@code depth}. */
     public record Child(int workerIndex, Range range, int depth, Connection connection) {}
 

@@ -59,9 +59,7 @@ public final class LookupService implements AutoCloseable {
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);
         metrics.registerGauge(
-                "zaffre_lookup_buffer_bytes",
-                "Keys in flight and responses; also the lookup cache if worker.cache_limit has no room for one.",
-                bufferPool::getUsedBytes);
+                "zaffre_lookup_buffer_bytes", "Keys in flight and responses.", client.bufferMemory()::getUsedBytes);
         List<ShardQueue> shardQueues = client.shardQueues();
         metrics.registerGauge(
                 "zaffre_lookup_in_flight_requests",

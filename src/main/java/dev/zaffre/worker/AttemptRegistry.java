@@ -1,5 +1,7 @@
 package dev.zaffre.worker;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
@@ -9,11 +11,13 @@ import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.ControlMessages.StragglerSearch;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.ControlMessages.WorkerIndexes;
+import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.LinkProbe;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.worker.WorkerAttempt.Release;
 import io.netty.buffer.ByteBufUtil;
 import java.time.Duration;
 import java.util.List;
@@ -26,12 +30,20 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Starts and releases attempts as coordinators ask, and releases those whose coordinator or release is lost. */
 final class AttemptRegistry {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+    private static final int MAX_RELEASE_COUNT = 10_000;
+    private static final Release UNKNOWN_RELEASE = new Release(
+            CompletableFuture.completedFuture(Usage.MISSING), CompletableFuture.completedFuture(Usage.MISSING));
 
     private record Entry(WorkerAttempt attempt, CoordinatorSession coordinator, long startNanos) {}
 
     private final TaskServices services;
     private final Map<Long, CoordinatorSession> coordinatorsByIncarnation = new ConcurrentHashMap<>();
     private final Map<String, Entry> entries = new ConcurrentHashMap<>();
+    /** A release may be requested again, as when its relay is slow, and must then give the same response. */
+    private final Cache<String, Release> releasesById = CacheBuilder.newBuilder()
+            .maximumSize(MAX_RELEASE_COUNT)
+            .expireAfterWrite(ControlMessages.CALL_TIMEOUT)
+            .build();
 
     AttemptRegistry(TaskServices services) {
         this.services = services;
@@ -46,7 +58,12 @@ final class AttemptRegistry {
                 (_, request, _) -> collectUsage(request.attemptId()).thenApply(Response::of));
         transport.registerHandler(
                 ControlMessages.RELEASE,
-                (_, request, _) -> releaseAttempt(request.attemptId()).thenApply(Response::of));
+                (_, request, _) ->
+                        releaseAttempt(request.attemptId()).subtreeUsage().thenApply(Response::of));
+        transport.registerHandler(
+                DispatchTree.DIRECT_RELEASE,
+                (_, request, _) ->
+                        releaseAttempt(request.attemptId()).ownUsage().thenApply(Response::of));
         transport.registerHandler(
                 ControlMessages.FIND_STRAGGLERS,
                 (_, search, _) -> findStragglers(search).thenApply(indexes -> Response.of(new WorkerIndexes(indexes))));
@@ -102,13 +119,18 @@ final class AttemptRegistry {
                 : entry.attempt().collectUsage();
     }
 
-    private CompletableFuture<Usage> releaseAttempt(String attemptId) {
-        Entry entry = entries.remove(attemptId);
+    private Release releaseAttempt(String attemptId) {
+        Entry entry = entries.get(attemptId);
         if (entry == null) {
             services.host().discardFrames(attemptId);
-            return CompletableFuture.completedFuture(Usage.NONE);
+            return Objects.requireNonNullElse(releasesById.getIfPresent(attemptId), UNKNOWN_RELEASE);
         }
-        return entry.attempt().release();
+        // In this order, a concurrent request finds the attempt in one of the two maps.
+        releasesById.put(attemptId, entry.attempt().getRelease());
+        if (entries.remove(attemptId, entry)) {
+            entry.attempt().release();
+        }
+        return entry.attempt().getRelease();
     }
 
     private void releaseAttempts(List<String> attemptIds) {

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's part of one attempt: its own tasks, and its children in the dispatch tree. */
 final class WorkerAttempt {
+    /** Each future completes when the memory is free: on this worker, and also on all workers below. */
+    record Release(CompletableFuture<Usage> ownUsage, CompletableFuture<Usage> subtreeUsage) {}
+
+    private final Release release = new Release(new CompletableFuture<>(), new CompletableFuture<>());
     private final long arrivalNanos = System.nanoTime();
     private final Connection parent;
     private final Start start;
@@ -85,8 +89,12 @@ final class WorkerAttempt {
         return addUsageOfChildren(ControlMessages.GET_USAGE, tasks.thenApply(LocalAttempt::observeUsage));
     }
 
-    /** Returns a future that completes when the memory is free here and on all workers below. */
-    CompletableFuture<Usage> release() {
+    Release getRelease() {
+        return release;
+    }
+
+    /** Ends the attempt here and on all workers below. */
+    void release() {
         releaseStart.complete(null);
         peers.close();
         if (!acknowledgement.isDone()) {
@@ -103,7 +111,10 @@ final class WorkerAttempt {
                     services.host().discardFrames(start.attemptId());
                     return Usage.NONE;
                 });
-        return addUsageOfChildren(ControlMessages.RELEASE, own);
+        var _ = own.thenAccept(release.ownUsage()::complete);
+        var _ = addUsageOfChildren(ControlMessages.RELEASE, own)
+                .thenApply(release.subtreeUsage()::complete)
+                .exceptionally(release.subtreeUsage()::completeExceptionally);
     }
 
     private static boolean isLarge(byte[] spec) {

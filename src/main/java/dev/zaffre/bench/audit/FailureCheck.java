@@ -70,7 +70,7 @@ record FailureCheck(History history) {
         }
         long recoveredMs = fault.time().extendBy(RECOVERY_LIMIT).endMs();
         boolean isEarly = request.operation() != Operation.SUBMIT
-                && request.time().endMs() < getOutageTime(fault).startMs() + MIN_FAILURE_DELAY.toMillis();
+                && request.time().endMs() < getExposureStartMs(fault, trace) + MIN_FAILURE_DELAY.toMillis();
         boolean canStopExecution =
                 !wasSpooled(trace, request) && !isEarly && request.time().endMs() <= recoveredMs;
         boolean isOutage = hitsCoordinator || fault.target() == Target.OUTAGE;
@@ -81,6 +81,14 @@ record FailureCheck(History history) {
             case "LOOKUP_FAILED" -> canStopExecution && (isOutage || fault.target() == Target.SIMULATOR);
             default -> false;
         };
+    }
+
+    /** Earlier faults of the same outage count only for as long as the query of {@code trace} was open in them. */
+    private long getExposureStartMs(Fault fault, QueryTrace trace) {
+        return Math.clamp(
+                trace.getLifetime().startMs(),
+                getOutageTime(fault).startMs(),
+                fault.time().startMs());
     }
 
     /** Returns the time of {@code fault}, joined with that of the lookup store's faults that it directly follows. */

@@ -10,7 +10,6 @@ import dev.zaffre.bench.history.QueryTrace;
 import dev.zaffre.bench.history.Request;
 import dev.zaffre.bench.history.Request.Status;
 import dev.zaffre.bench.history.Sample;
-import dev.zaffre.client.QueryStatus.State;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +29,7 @@ record ReleaseCheck(History history) {
             "zaffre_query_memory_bytes",
             "zaffre_active_tasks",
             "zaffre_root_memory_bytes",
+            "zaffre_lookup_buffer_bytes",
             "zaffre_lookup_in_flight_requests");
     private static final List<String> SPOOL_GAUGES = List.of(
             "zaffre_spool_memory_bytes",
@@ -108,9 +108,7 @@ record ReleaseCheck(History history) {
 
     /** Returns the least time from SPOOLED to the release that a response proves. */
     private static long getReleaseDelayMs(QueryTrace trace, Request request) {
-        if (!(request.response() instanceof Status status)
-                || status.spooledAfterMs() == null
-                || status.state() == State.CANCELLED) {
+        if (!(request.response() instanceof Status status) || status.spooledAfterMs() == null) {
             return 0;
         }
         return status.releasedAfterMs() == null

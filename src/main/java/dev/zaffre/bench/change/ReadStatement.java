@@ -10,13 +10,13 @@ import java.util.stream.Stream;
 
 /** A statement whose result identifies the version of {@code table} that it saw. */
 record ReadStatement(String table, String sql, Kind kind) {
-    private static final Pattern INPUT_ROW_COUNT = Pattern.compile("estimated_input_rows=(\\d+)");
+    private static final Pattern OPERATOR_ROW_COUNT = Pattern.compile(" rows=(\\d+)");
 
     enum Kind {
         /** Returns the id, the row count and the checksum of each partition. */
         QUERY,
         SHOW_TABLES,
-        /** Returns a plan whose first fragment scans the whole table. */
+        /** Returns a plan whose first operator scans the whole table. */
         EXPLAIN_ANALYZE
     }
 
@@ -41,7 +41,8 @@ record ReadStatement(String table, String sql, Kind kind) {
                         .filter(row -> row.getFirst().equals(table))
                         .map(row -> row.get(1)));
             case EXPLAIN_ANALYZE ->
-                parseRowCount(INPUT_ROW_COUNT.matcher(rows.toString()).results().map(match -> match.group(1)));
+                parseRowCount(
+                        OPERATOR_ROW_COUNT.matcher(rows.toString()).results().map(match -> match.group(1)));
         };
     }
 

@@ -153,7 +153,7 @@ final class Attempt {
     private CompletableFuture<Usage> releaseWorker(int workerIndex) {
         return getWorker(workerIndex)
                 .getConnection()
-                .call(ControlMessages.RELEASE, new AttemptId(getId()), ControlMessages.CALL_TIMEOUT)
+                .call(DispatchTree.DIRECT_RELEASE, new AttemptId(getId()), ControlMessages.CALL_TIMEOUT)
                 .exceptionally(_ -> Usage.MISSING);
     }
 

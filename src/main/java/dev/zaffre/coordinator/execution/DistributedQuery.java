@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /** A client's query, from its plan until the workers have released it. It pins the table versions that it reads. */
 final class DistributedQuery implements PreparedQuery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQuery.class);
+    private static final int MAX_ANALYSIS_RUN_COUNT = 4;
 
     /** {@code partitionedPlan} plans the statement again, for the same tables, with as few broadcasts as possible. */
     record PinnedPlan(QueryPlan plan, TableSnapshot tables, Supplier<CompletableFuture<QueryPlan>> partitionedPlan) {}
@@ -147,12 +148,15 @@ final class DistributedQuery implements PreparedQuery {
             if (fallback.equals(plan)) {
                 throw failure;
             }
-            scope.countRetry();
-            monitor = new PlanMonitor(monitor.isTimed());
-            plan = fallback;
-            new PlanExecution(fallback.getExecutedPlan(), tables, services, scope, monitor)
-                    .run(createTarget.apply(fallback));
+            rerunPlan(fallback, createTarget.apply(fallback));
         }
+    }
+
+    private void rerunPlan(QueryPlan nextPlan, ResultTarget target) {
+        scope.countRetry();
+        monitor = new PlanMonitor(monitor.isTimed());
+        plan = nextPlan;
+        new PlanExecution(plan.getExecutedPlan(), tables, services, scope, monitor).run(target);
     }
 
     private QueryPlan awaitPartitionedPlan() {
@@ -165,7 +169,15 @@ final class DistributedQuery implements PreparedQuery {
     private String analyzePlan(ResultWriter writer) {
         runWithFallback(writer, _ -> new DiscardingTarget());
         double elapsedMillis = toMillis(System.nanoTime() - submittedNanos);
-        scope.await(scope.getReleases());
+        for (int runCount = 1; !awaitAllReports(); runCount++) {
+            if (runCount == MAX_ANALYSIS_RUN_COUNT) {
+                throw new ZaffreException(
+                        ErrorCode.WORKER_LOST,
+                        "In each of " + runCount + " runs, a worker was lost before it reported its statistics");
+            }
+            rerunPlan(plan, new DiscardingTarget());
+            elapsedMillis = toMillis(System.nanoTime() - submittedNanos);
+        }
         QueryProgress progress = scope.await(monitor.fetchProgress());
         return PlanOutline.create(plan.getExecutedPlan(), progress.statisticsByPlan())
                         .formatText()
@@ -176,9 +188,12 @@ final class DistributedQuery implements PreparedQuery {
                         planningMillis,
                         toMillis(monitor.getImageWaitNanos()),
                         progress.completedSplitCount(),
-                        scope.getRetryCount())
-                + (scope.getMissingReportCount() == 0
-                        ? ""
-                        : " missing_worker_reports=" + scope.getMissingReportCount());
+                        scope.getRetryCount());
+    }
+
+    /** Returns whether every worker has reported its statistics of the last run. */
+    private boolean awaitAllReports() {
+        scope.await(scope.getReleases());
+        return scope.await(monitor.countMissingReports()) == 0;
     }
 }

@@ -6,6 +6,7 @@ import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.plan.PlanOutline;
 import dev.zaffre.plan.PlanStatistics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +56,15 @@ final class PlanMonitor {
             return new QueryProgress(
                     ownUsage.join().completedSplitCount(), ownUsage.join().splitCount(), statistics);
         });
+    }
+
+    /** Counts the workers whose usage {@link #fetchProgress} lacks, once for each plan. */
+    CompletableFuture<Integer> countMissingReports() {
+        Map<Integer, CompletableFuture<Usage>> usages = new HashMap<>();
+        var _ = requestUsage(PlanOutline.MAIN_PLAN, usages);
+        return Futures.collectResults(List.copyOf(usages.values()))
+                .thenApply(results ->
+                        results.stream().mapToInt(Usage::missingWorkerCount).sum());
     }
 
     private CompletableFuture<Usage> requestUsage(int planId, Map<Integer, CompletableFuture<Usage>> usages) {

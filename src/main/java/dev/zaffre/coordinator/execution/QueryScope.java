@@ -18,7 +18,6 @@ final class QueryScope {
     private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
     private final AtomicInteger retryCount = new AtomicInteger();
     private final AtomicLong workerCpuNanos = new AtomicLong();
-    private final AtomicInteger missingReportCount = new AtomicInteger();
     private volatile CompletableFuture<?> releases = CompletableFuture.completedFuture(null);
 
     QueryScope(QueryOwner owner) {
@@ -79,20 +78,13 @@ final class QueryScope {
 
     /** Records an attempt's release, which gives the CPU time that its workers used. */
     void addRelease(CompletableFuture<Usage> release) {
-        releases = CompletableFuture.allOf(releases, release.thenAccept(usage -> {
-            workerCpuNanos.addAndGet(usage.cpuNanos());
-            missingReportCount.addAndGet(usage.missingWorkerCount());
-        }));
+        releases = CompletableFuture.allOf(
+                releases, release.thenAccept(usage -> workerCpuNanos.addAndGet(usage.cpuNanos())));
     }
 
     /** Returns a future that completes when the workers have released every attempt so far, or are lost. */
     CompletableFuture<?> getReleases() {
         return releases;
-    }
-
-    /** Returns how often a worker has not reported its usage of an attempt. */
-    int getMissingReportCount() {
-        return missingReportCount.get();
     }
 
     long getWorkerCpuNanos() {

@@ -278,12 +278,16 @@ public final class Query {
         if (!isPlanDiscarded
                 && elapsedNanos != NOT_ENDED
                 && System.nanoTime() - submitNanos - elapsedNanos > PLAN_RETENTION_NANOS
-                && execution.getStatistics().releasedAfterMs() != null) {
+                && isReleased()) {
             isPlanDiscarded = true;
             execution.discardPlan(sql.length()
                     + columns.toString().length()
                     + String.valueOf(getError()).length());
         }
+    }
+
+    boolean isReleased() {
+        return execution.getStatistics().releasedAfterMs() != null;
     }
 
     boolean isIdleFor(Duration duration) {

@@ -28,9 +28,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,7 +54,11 @@ public final class QueryRegistry implements AutoCloseable {
 
     private static final int MAX_DELETED_MESSAGE_LENGTH = 500;
 
-    private record DeletedQuery(User owner, User canceller, QueryStatus status) {}
+    private record DeletedQuery(User owner, User canceller, QueryStatus status) {
+        DeletedQuery(Query query, User canceller) {
+            this(query.getOwner(), canceller, query.getStatus().truncateError(MAX_DELETED_MESSAGE_LENGTH));
+        }
+    }
 
     private final QueryEngine engine;
     private final Spool spool;
@@ -71,6 +77,9 @@ public final class QueryRegistry implements AutoCloseable {
     private final Map<String, DeletedQuery> deletedQueriesById = createBoundedMap();
 
     private final Map<String, User> expiredOwnersById = createBoundedMap();
+
+    /** The deleted queries whose recorded status lacks the statistics of their release. */
+    private final Queue<Query> unreleasedQueries = new ConcurrentLinkedQueue<>();
 
     private final CompletableFuture<Void> shutdownCompletion = new CompletableFuture<>();
     private volatile boolean isShuttingDown;
@@ -198,10 +207,11 @@ public final class QueryRegistry implements AutoCloseable {
     private void deleteQuery(Query query, User canceller) {
         if (openQueries.containsKey(query.getId())) {
             query.closeQuery(createCancellationError(query.getOwner(), canceller));
-            deletedQueriesById.put(
-                    query.getId(),
-                    new DeletedQuery(
-                            query.getOwner(), canceller, query.getStatus().truncateError(MAX_DELETED_MESSAGE_LENGTH)));
+            DeletedQuery deleted = new DeletedQuery(query, canceller);
+            deletedQueriesById.put(query.getId(), deleted);
+            if (deleted.status().stats().releasedAfterMs() == null) {
+                unreleasedQueries.add(query);
+            }
             openQueries.remove(query.getId());
         }
     }
@@ -353,9 +363,19 @@ public final class QueryRegistry implements AutoCloseable {
                 expireQuery(query);
             }
         }
+        unreleasedQueries.removeIf(this::tryRecordRelease);
         if (isShuttingDown && openQueries.isEmpty()) {
             shutdownCompletion.complete(null);
         }
+    }
+
+    private boolean tryRecordRelease(Query query) {
+        if (!query.isReleased()) {
+            return false;
+        }
+        deletedQueriesById.computeIfPresent(
+                query.getId(), (_, deleted) -> new DeletedQuery(query, deleted.canceller()));
+        return true;
     }
 
     private void expireQuery(Query query) {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks handwritten histories, whose queries are submitted at time 0. */
 class HistoryCheckerTest {
@@ -66,6 +67,23 @@ class HistoryCheckerTest {
     void spoolSpaceLeaksAfterTheLastDeletion() {
         addQuery(createStatus(100, 60L));
         samples.add(createSample(COORDINATOR, 2000, "zaffre_spool_disk_bytes", 4096));
+
+        assertViolation(Guarantee.RELEASE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zaffre_lookup_buffer_bytes", "zaffre_lookup_in_flight_requests"})
+    void lookupsLeakWhileNoQueryRuns(String gauge) {
+        addQuery(createStatus(100, 60L));
+        samples.add(createSample(WORKER, 6000, gauge, 1));
+
+        assertViolation(Guarantee.RELEASE);
+    }
+
+    @Test
+    void aCancelledQueryMustReportItsReleaseToo() {
+        Status status = new Status(State.CANCELLED, 10, 0, 50L, null);
+        addQuery(new Request(Operation.STATUS, 0, 0, new Interval(6000, 6000), status));
 
         assertViolation(Guarantee.RELEASE);
     }
@@ -191,6 +209,17 @@ class HistoryCheckerTest {
         List<String> store = List.of("lookup-simulator-0");
         faults.add(new Fault(Kind.KILL, Target.SIMULATOR, store, new Interval(0, 17_600), null));
         faults.add(new Fault(Kind.PAUSE, Target.SIMULATOR, store, new Interval(secondStartMs, 35_000), null));
+        addQuery(createFetch(10, errorMs, new Failure("LOOKUP_FAILED", "")));
+
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9000, RECOVERY", "10500, "})
+    void aJoinedOutageCountsOnlyFromTheSubmission(long errorMs, @Nullable Guarantee expected) {
+        List<String> store = List.of("lookup-simulator-0");
+        faults.add(new Fault(Kind.KILL, Target.SIMULATOR, store, new Interval(-15_000, 3000), null));
+        faults.add(new Fault(Kind.PAUSE, Target.SIMULATOR, store, new Interval(3500, 20_000), null));
         addQuery(createFetch(10, errorMs, new Failure("LOOKUP_FAILED", "")));
 
         assertViolation(expected);
