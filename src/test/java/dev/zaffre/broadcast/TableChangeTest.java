@@ -7,7 +7,6 @@ import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.cache.SectionProtocol;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -145,25 +144,23 @@ class TableChangeTest {
     @Test
     void anEarlierVersionWhoseSectionsAreGoneIsBuiltAgain() {
         startCluster(Map.of("broadcast.retention", "0"), false);
-        NodeAddress source =
-                cluster.acquireDescriptor(table.createSpec(KEY)).index().source();
         String imageId = SectionId.createImageId(TestTable.NAME, table.version(), List.of("c0"));
         verifyJoins(createNextVersion());
-        waitUntil(
-                "the builder has deleted the first index",
-                () -> cluster
-                        .workers
-                        .getFirst()
-                        .transport()
-                        .connect(source)
-                        .call(
-                                SectionProtocol.LIST_SECTIONS,
-                                new SectionProtocol.ImageReference(imageId),
-                                Duration.ofMinutes(1))
-                        .join()
-                        .sections()
-                        .stream()
-                        .noneMatch(SectionId::isIndex));
+        for (Worker worker : cluster.workers) {
+            waitUntil(
+                    worker.identity().id() + " has deleted the first index",
+                    () -> cluster
+                            .coordinatorTransport
+                            .connect(worker.identity().address())
+                            .call(
+                                    SectionProtocol.LIST_SECTIONS,
+                                    new SectionProtocol.ImageReference(imageId),
+                                    Duration.ofMinutes(1))
+                            .join()
+                            .sections()
+                            .stream()
+                            .noneMatch(SectionId::isIndex));
+        }
         long buildCount = cluster.sumMetric("builds");
 
         cluster.prepareVersion(cluster.directory, table);

@@ -20,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -103,15 +105,20 @@ class ReleaseReportTest {
                         .results()
                         .map(match -> Integer.valueOf(match.group(1))))
                 .as(text)
+                .hasSizeGreaterThanOrEqualTo(3)
                 .containsOnly(ROW_COUNT);
     }
 
+    /** Delays each worker's first response for each attempt. */
     private void delayResponses(RequestType<AttemptId, Usage> type, CompletableFuture<Void> delayEnd)
             throws ReflectiveOperationException {
-        wrapHandlers(
-                type,
-                handler -> (connection, header, payload) -> handler.handleRequest(connection, header, payload)
-                        .thenCombine(delayEnd, (response, _) -> response));
+        wrapHandlers(type, handler -> {
+            Set<AttemptId> delayedIds = ConcurrentHashMap.newKeySet();
+            return (connection, header, payload) -> {
+                var response = handler.handleRequest(connection, header, payload);
+                return delayedIds.add(header) ? delayEnd.thenCompose(_ -> response) : response;
+            };
+        });
     }
 
     private void wrapHandlers(

@@ -142,6 +142,14 @@ class JdbcDriverTest {
     }
 
     @Test
+    void anIntegerDividedByAFractionOfAnyClassGivesTheResultOfItsLiteral() throws SQLException {
+        for (Object value : List.of(0.9, 2.5f, new BigDecimal("99.505"))) {
+            assertThat(runPrepared("SELECT sum(quantity / ?) FROM sales", value))
+                    .isEqualTo(runQuery("SELECT sum(quantity / " + value + ") FROM sales"));
+        }
+    }
+
+    @Test
     void aLongThatNoDoubleHoldsIsKeptOrRefused() throws SQLException {
         long value = (1L << 60) + 1;
         assertThat(runPrepared("SELECT ?::bigint", value)).containsExactly("" + value);
