@@ -14,6 +14,7 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.transport.LinkProbe;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -67,6 +68,7 @@ final class RewriteCalls {
         Set<String> unresponsiveIds = holdings.listUnresponsiveWorkerIds();
         int replicaCount = last.workerIds().size();
         List<Worker> holders = listHolders(request.inputs(), unresponsiveIds);
+        List<Worker> candidates = new ArrayList<>(workers);
         for (Worker holder : holders) {
             try {
                 Outputs outputs = workerCalls
@@ -74,18 +76,22 @@ final class RewriteCalls {
                         .getFirst();
                 List<Manifest.Entry> assigned =
                         Lists.transform(outputs.entries(), entry -> entry.withWorkerIds(last.workerIds()));
-                List<Worker> targets = preferResponsive(workers, replicaCount);
+                List<Worker> targets =
+                        preferResponsive(candidates.size() >= replicaCount ? candidates : workers, replicaCount);
                 if (!assigned.isEmpty() && hasBrokenLink(holder, targets, last.workerIds())) {
                     List<Worker> connected = listConnectedWorkers(holder, targets);
                     if (connected.size() >= replicaCount) {
                         targets = connected;
                     } else if (!holder.equals(holders.getLast())) {
+                        candidates.removeIf(worker -> worker.id().equals(holder.id()));
                         continue;
                     }
                 }
+                // The probes outweigh a suspicion that arose while they ran.
+                Set<String> knownUnresponsiveIds = holdings.listUnresponsiveWorkerIds();
                 return new Outputs(
                         outputs.isUnchanged(),
-                        workerCalls.storeReplicas(assigned, targets, _ -> listSources(holder, unresponsiveIds)));
+                        workerCalls.storeReplicas(assigned, targets, _ -> listSources(holder, knownUnresponsiveIds)));
             } catch (ZaffreException e) {
                 failure = e;
             }
