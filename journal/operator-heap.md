@@ -12,6 +12,8 @@ of that share is left to small queries. A smaller batch for wide plans was rejec
 The pivot then survived, but had no page after 60 s for 4M rows on five busy cores. The fixed cost of its evaluators exceeded the 1 ms bound of a
 call, so it ran in slices of 4 rows. An operator with many output columns now gets up to 64, and the same query ends in 48 s there.
 
+An independent test of the fix ended workers with 365 `lag` calls, each of which had 32 KB of frame bounds. An operator's calls now share them.
+
 **Cost.** One atomic update when an operator is created or an array grows. The sizes of evaluators are estimates from their fields.
 
-**Test.** `ExpressionLimitsIT.pivotsSucceed`, and `OperatorHeapTest`.
+**Test.** `ExpressionLimitsIT.pivotsSucceed`, `WindowOperatorTest` and `OperatorHeapTest`.

@@ -219,6 +219,8 @@ SELECT NULL AS store, v, CASE WHEN count(*) > 1 THEN 5 END FROM numbers GROUP BY
 SELECT 'month' AS grain, date_trunc('month', max(DATE '2026-01-05' + k))::date::text FROM numbers GROUP BY 1
 
 -- A group key has several spellings
+SELECT DISTINCT ON (2) * FROM numbers ORDER BY 2, 1
+SELECT k * abs(2), k * abs(2) * 100 FROM numbers GROUP BY GROUPING SETS ((k), (k * abs(2))) HAVING k * abs(2) > 1
 SELECT v, v::varchar(1), count(*) FROM numbers GROUP BY GROUPING SETS (v, CAST(v AS character varying(1)))
 SELECT v, v::int8, v::numeric(5, 1) FROM numbers GROUP BY GROUPING SETS (v, v::bigint, v::decimal(5, 1))
 SELECT v, v + 1, (2) * v FROM numbers GROUP BY GROUPING SETS (v, v + (1), 2 * v)

@@ -96,6 +96,7 @@ class ExpressionLimitsIT {
             name ~ '((a{1000}){1000}){1000}'          ; INVALID_VALUE
             'a' ~ '((a{1000}){1000}){1000}'           ; INVALID_VALUE
             name ~ repeat('\\pL', 100000)             ; INVALID_VALUE
+            name ~* repeat('[B-𐐀]', 40000)            ; INVALID_VALUE
             name ~ repeat('(a?)', 20000)              ; INVALID_VALUE
             name LIKE repeat('%' || name, 8000000)    ; MEMORY_LIMIT_EXCEEDED
             length(upper(repeat(name, 15000000))) > 0 ; MEMORY_LIMIT_EXCEEDED
@@ -108,6 +109,7 @@ class ExpressionLimitsIT {
     @ValueSource(
             strings = {
                 "regexp_replace(repeat(name, 100000), '.*z|.', 'x', 'g') = ''",
+                "ltrim(repeat(name, 1000000), repeat('z', 9000000) || name) = ''",
                 "strpos(repeat(name, 4000000), repeat(name, 2000000) || 'z' || name) > 0",
                 "repeat(name, 2000000) LIKE '%' || name || repeat('_', 1000000) || 'z%'"
             })

@@ -10,11 +10,13 @@ import java.util.List;
 final class FrameFinder {
     private final WindowFrame frame;
     private final List<SortKey> order;
-    private final RowRanges frames = new RowRanges();
+    private final RowRanges frames;
     private int lastStart;
     private int lastEnd;
 
-    FrameFinder(WindowFrame frame, List<SortKey> order) {
+    /** The finders of one operator share {@code frames}, which each call overwrites. */
+    FrameFinder(WindowFrame frame, List<SortKey> order, RowRanges frames) {
+        this.frames = frames;
         this.frame = frame;
         this.order = order;
     }

@@ -29,6 +29,7 @@ public final class WindowOperator implements Operator {
     private final List<WindowFunction> functions = new ArrayList<>();
     private final RowRanges partitions = new RowRanges();
     private final RowRanges peers = new RowRanges();
+    private final RowRanges sharedFrames = new RowRanges();
 
     /** The input rows of the incomplete partition, while the complete ones before it are emitted. */
     private @Nullable Batch remainingInput;
@@ -46,7 +47,7 @@ public final class WindowOperator implements Operator {
         markedTypes.add(Type.BIGINT);
         buffer = new PartitionBuffer(markedTypes, context.getMemory(), memory);
         for (WindowCall call : node.calls()) {
-            frameFinders.add(new FrameFinder(call.frame(), node.order()));
+            frameFinders.add(new FrameFinder(call.frame(), node.order(), sharedFrames));
             functions.add(WindowFunction.create(call, context.getMemory(), memory));
         }
     }

@@ -103,7 +103,8 @@ final class DialectRewriter {
     /** Calcite must see the value of a number that may be an ordinal or a row count, or that is negated. */
     private void rewriteNumber(Token number) {
         int parenthesisCount = 0;
-        while (peek(-2 - parenthesisCount).is("(") && peek(parenthesisCount).is(")")) {
+        while (isGroupingParenthesis(-2 - parenthesisCount)
+                && peek(parenthesisCount).is(")")) {
             parenthesisCount++;
         }
         Token previous = peek(-2 - parenthesisCount);
@@ -116,6 +117,15 @@ final class DialectRewriter {
         } else {
             emit(number.text(), number);
         }
+    }
+
+    /** Returns whether the token at {@code distance} opens an expression, and not the list of a function or DISTINCT ON. */
+    private boolean isGroupingParenthesis(int distance) {
+        Token previous = peek(distance - 1);
+        return peek(distance).is("(")
+                && (!previous.isName()
+                        || previous.isAnyOf(
+                                "select", "by", "having", "where", "when", "then", "else", "and", "or", "not"));
     }
 
     /** A parameter is never an ordinal. As a row count, NULL stands for an absent clause. */

@@ -18,9 +18,13 @@ final class RegexPattern {
     /** An instruction, its node in the syntax tree, and its entries in the matcher's queues. */
     private static final long BYTES_PER_INSTRUCTION = 160;
 
-    /** The matcher may have a thread at each instruction, with the bounds of every group. */
-    private static final long BYTES_PER_INSTRUCTION_AND_GROUP = 8;
+    /** Each partial match has the bounds of every group. */
+    private static final long BYTES_PER_THREAD_AND_GROUP = 8;
 
+    /** The parser copies the table of a Unicode class, and folds the case of a range one code point at a time. */
+    private static final Pattern WIDE_CLASS = Pattern.compile("\\\\[pP]|-(?:[^\\x00-\\x{7ff}]|\\\\x\\{)");
+
+    private static final int MAX_WIDE_CLASS_COUNT = 2_000;
     private static final long BYTES_PER_UNICODE_CLASS = 12 << 10;
     private static final int MAX_QUOTED_LENGTH = 200;
 
@@ -58,13 +62,15 @@ final class RegexPattern {
     RegexPattern(String text, MemoryContext memory) {
         this.text = text;
         requireSize((double) BYTES_PER_INSTRUCTION * text.length());
-        double classBytes = (double) BYTES_PER_UNICODE_CLASS * (text.split("\\\\[pP]", -1).length - 1);
-        requireSize(classBytes);
+        long classCount = WIDE_CLASS.split(text, -1).length - 1;
+        if (classCount > MAX_WIDE_CLASS_COUNT) {
+            throw createError("it has more than " + MAX_WIDE_CLASS_COUNT + " Unicode classes and ranges above U+07FF");
+        }
         try {
             PatternSyntax syntax = new PatternSyntax("(?s)" + text);
-            double heapBytes = classBytes
-                    + syntax.getInstructionCount()
-                            * (BYTES_PER_INSTRUCTION + BYTES_PER_INSTRUCTION_AND_GROUP * syntax.getGroupCount());
+            double heapBytes = BYTES_PER_UNICODE_CLASS * classCount
+                    + BYTES_PER_INSTRUCTION * syntax.getInstructionCount()
+                    + BYTES_PER_THREAD_AND_GROUP * syntax.getThreadCount() * syntax.getGroupCount();
             requireSize(heapBytes);
             memory.reserveHeap((long) heapBytes);
             pattern = syntax.compilePattern();

@@ -93,6 +93,7 @@ final class StringSliceKernel implements Kernel {
     }
 
     private static boolean contains(long address, int length, long characterStart, long characterEnd) {
+        Utf8.checkLongSearch(address, address + length);
         return Utf8.find(address, address + length, characterStart, (int) (characterEnd - characterStart))
                 != Utf8.NOT_FOUND;
     }
