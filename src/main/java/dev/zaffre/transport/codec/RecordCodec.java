@@ -3,7 +3,6 @@ package dev.zaffre.transport.codec;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Ignorable;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;

@@ -1,7 +1,6 @@
 package dev.zaffre.transport.codec;
 
 import com.google.common.base.Defaults;
-import dev.zaffre.common.Ignorable;
 import java.io.IOException;
 import java.lang.invoke.LambdaMetafactory;
 import java.lang.invoke.MethodHandle;

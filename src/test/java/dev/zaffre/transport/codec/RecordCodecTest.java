@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Ignorable;
 import dev.zaffre.testing.Fuzzer;
 import java.io.IOException;
 import java.math.BigDecimal;

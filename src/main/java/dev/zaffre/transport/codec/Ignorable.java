@@ -1,4 +1,4 @@
-package dev.zaffre.common;
+package dev.zaffre.transport.codec;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
