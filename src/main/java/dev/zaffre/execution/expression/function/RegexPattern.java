@@ -62,7 +62,7 @@ final class RegexPattern {
     RegexPattern(String text, MemoryContext memory) {
         this.text = text;
         requireSize((double) BYTES_PER_INSTRUCTION * text.length());
-        long classCount = WIDE_CLASS.split(text, -1).length - 1;
+        int classCount = WIDE_CLASS.split(text, -1).length - 1;
         if (classCount > MAX_WIDE_CLASS_COUNT) {
             throw createError("it has more than " + MAX_WIDE_CLASS_COUNT + " Unicode classes and ranges above U+07FF");
         }
