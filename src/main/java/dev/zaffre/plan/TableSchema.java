@@ -21,6 +21,11 @@ public record TableSchema(
         long rowCount,
         @Nullable String lookupKey,
         @Nullable String failure) {
+    /**
+     * Follows the name of a lookup table without an exact row count to name its existence probe: a table in which the key 0
+     * has a row if a sample of the store finds any row of the lookup table.
+     */
+    public static final String PROBE_SUFFIX = "?probe";
 
     public TableSchema(
             String name, String version, List<TableColumn> columns, long rowCount, @Nullable String lookupKey) {

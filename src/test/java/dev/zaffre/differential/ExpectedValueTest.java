@@ -1,9 +1,11 @@
 package dev.zaffre.differential;
 
+import static dev.zaffre.testing.QueryRows.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements for which DuckDB is no oracle, because it is less precise or does not accept them. Each returns TRUE. */
 class ExpectedValueTest {
@@ -139,6 +142,28 @@ class ExpectedValueTest {
             })
     void statementReturnsTrue(String sql) throws IOException {
         assertThat(QueryResult.fetch(client, sql).rows()).containsExactly(List.of("true"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2024--05", "2024//05//03", " "})
+    void dateWithAnEmptyFieldIsRefused(String text) {
+        assertFailure(
+                ErrorCode.INVALID_VALUE,
+                () -> QueryResult.fetch(client, "SELECT to_date('" + text + "', 'YYYY-MM-DD')"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            "A window adds with 106 bits in the order of its rows, whereas an aggregation adds in bins at fixed exponents")
+    void windowSumEqualsAggregateSumOfCancellingValues() throws IOException {
+        statementReturnsTrue("WITH t(x) AS (VALUES (1e60), (-1e60), (1e0))"
+                + " SELECT (SELECT sum(x) FROM t) = (SELECT sum(x) OVER () FROM t LIMIT 1)");
+    }
+
+    @Test
+    @ExpectedToFail("Calcite qualifies an outer column with the alias of its table, which the subquery shadows")
+    void subqueryReadsAColumnOfAShadowedTableAlias() throws IOException {
+        statementReturnsTrue("SELECT (SELECT x + n FROM (VALUES (2)) t(x)) = 3 FROM numbers t WHERE n = 1");
     }
 
     @ParameterizedTest

@@ -13,6 +13,7 @@ import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.TableSchema;
 import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.protocol.CommandType;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,8 @@ public final class RedisSource implements LookupSource {
             Pattern.compile("LOADING|BUSY|CLUSTERDOWN|TRYAGAIN|MASTERDOWN|ERR max number of clients");
     /** All requests share a connection, so a retry that is near its deadline must not close it by timing out. */
     private static final Duration MIN_CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration CLUSTER_PROBE_TIMEOUT = Duration.ofSeconds(2);
 
     private final RedisConfiguration configuration;
     private final RedisConnector connector;
@@ -84,7 +87,9 @@ public final class RedisSource implements LookupSource {
     public CompletableFuture<LookupResult> fetchRows(
             LookupRequest request, Batch keys, MemoryContext memory, Duration timeout) {
         Projection projection = request.projection();
-        HashDecoder decoder = new HashDecoder(findTable(projection), projection.columns(), keys, memory);
+        RedisTable table = findTable(projection);
+        boolean isProbe = !table.name().equals(projection.tableName());
+        HashDecoder decoder = new HashDecoder(table, projection.columns(), keys, memory);
         CompletableFuture<Session> connection = connector.getConnection();
         CompletableFuture<HashReader> openedReader = new CompletableFuture<>();
         List<byte[]> sentKeys = decoder.getRedisKeys().stream()
@@ -96,8 +101,9 @@ public final class RedisSource implements LookupSource {
                 .thenCompose(session -> {
                     HashReader reader = new HashReader(session.connection(), decoder.listFieldNames(), checksRole);
                     openedReader.complete(reader);
-                    CompletableFuture<List<HashReply>> replies =
-                            readCurrentHashes(session, reader, sentKeys, request.freshNanos());
+                    CompletableFuture<List<HashReply>> replies = isProbe
+                            ? probeTable(session, reader, table, request.freshNanos())
+                            : readCurrentHashes(session, reader, sentKeys, request.freshNanos());
                     discardIfSilent(connection, replies, System.nanoTime());
                     return replies;
                 })
@@ -139,6 +145,27 @@ public final class RedisSource implements LookupSource {
                         .thenCompose(_ -> replies);
     }
 
+    /**
+     * Returns the reply for one sampled key of {@code table}, or that of an absent key. The query may not need it, so neither
+     * a refused command nor one unreachable node of a cluster is an error.
+     */
+    private CompletableFuture<List<HashReply>> probeTable(
+            Session session, HashReader reader, RedisTable table, long freshNanos) {
+        CompletableFuture<List<HashReply>> replies = new KeySampler(session.connection(), table)
+                .findKey()
+                .thenCompose(keys -> readCurrentHashes(session, reader, keys, freshNanos));
+        return (configuration.cluster()
+                        ? replies.orTimeout(CLUSTER_PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                        : replies)
+                .exceptionallyCompose(failure ->
+                        configuration.cluster() || translateFailure(failure).getCode() != ErrorCode.LOOKUP_FAILED
+                                ? CompletableFuture.completedFuture(List.of())
+                                : CompletableFuture.failedFuture(failure))
+                .thenApply(found -> found.isEmpty()
+                        ? List.of(new HashReply(CommandType.HLEN, List.of(), new ReplyBudget()))
+                        : found);
+    }
+
     /** A connection stays open after the loss of its server's power, or of an address translation on the way. */
     private void discardIfSilent(CompletableFuture<Session> connection, CompletableFuture<?> replies, long startNanos) {
         var _ = replies.copy()
@@ -158,7 +185,8 @@ public final class RedisSource implements LookupSource {
 
     private RedisTable findTable(Projection projection) {
         return configuration.tables().stream()
-                .filter(table -> table.name().equals(projection.tableName())
+                .filter(table -> List.of(table.name(), table.name() + TableSchema.PROBE_SUFFIX)
+                                .contains(projection.tableName())
                         && table.columns().containsAll(projection.columns()))
                 .findFirst()
                 .orElseThrow(() -> new ZaffreException(

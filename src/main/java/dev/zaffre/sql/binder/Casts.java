@@ -53,13 +53,14 @@ final class Casts {
         };
     }
 
-    /** Returns the common type of the sides of a column of USING, if it computes differently from {@code ownType}. */
+    /**
+     * Returns the common type of the sides of a column of USING, if it computes differently from {@code ownType}.
+     * An integer becomes a DECIMAL of scale 0, which keeps its range and its text.
+     */
     static Optional<TypeName> findMergedType(Type ownType, Type otherType) {
         return Optional.ofNullable(Types.findCommonType(ownType, otherType))
                 .filter(type -> type.kind() != ownType.kind() && !type.isInteger())
-                .map(type -> new TypeName(
-                        type.kind().name().toLowerCase(Locale.ROOT),
-                        type.isExactNumeric() ? List.of(type.precision(), type.scale()) : List.of()));
+                .map(type -> new TypeName(type.kind().name().toLowerCase(Locale.ROOT), List.of()));
     }
 
     private static Expression convert(Expression value, Type type) {
@@ -96,6 +97,7 @@ final class Casts {
             case "decimal", "numeric", "dec" -> resolveDecimal(target.parameters(), value);
             case "varchar", "text", "string", "char", "character" -> Type.VARCHAR;
             case "varbinary", "bytea", "blob" -> Type.VARBINARY;
+            case ExtractedFields.TYPE_NAME -> value.type();
             case "uuid" -> Type.UUID;
             case "date" -> Type.DATE;
             case "timestamp", "timestamptz", "datetime" -> Type.TIMESTAMP;

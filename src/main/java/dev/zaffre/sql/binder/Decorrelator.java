@@ -107,7 +107,7 @@ final class Decorrelator {
     }
 
     /** Skips the nodes at the top of {@code relation}, such as other subqueries, that leave the values of {@code ids} alone. */
-    private static Relation findSource(Relation relation, BitSet ids) {
+    static Relation findSource(Relation relation, BitSet ids) {
         boolean keepsRows = relation instanceof Extend
                 || (relation instanceof Join join && (join.kind() == JoinKind.LEFT || join.mark() != null));
         if (!keepsRows) {

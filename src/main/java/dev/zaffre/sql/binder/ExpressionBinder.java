@@ -22,6 +22,7 @@ import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.ParameterType;
+import dev.zaffre.sql.parser.TypeName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -143,6 +144,11 @@ final class ExpressionBinder {
             case Operation.Named named -> context.locateErrors(named.lineNumber(), prepare(named, call));
             case Operation.MergedColumn column -> {
                 List<Expression> sides = bindAll(call.getOperands());
+                if (sides.getFirst().type().isInteger()
+                        && hasExtractedField(call.getOperands())
+                        && !hasExtractedField(call.getOperands().subList(0, 1))) {
+                    context.mergedColumnTypes.put(column, new TypeName(ExtractedFields.TYPE_NAME, List.of()));
+                }
                 Casts.findMergedType(sides.getFirst().type(), sides.getLast().type())
                         .ifPresent(type -> context.mergedColumnTypes.put(column, type));
                 yield context.locateErrors(column.lineNumber(), () -> Operators.bind("=", sides));
@@ -269,7 +275,13 @@ final class ExpressionBinder {
                 branchCondition =
                         Scalars.choose(enclosingCondition, testReachesNextOperand(isCase, values), Scalars.FALSE);
             }
-            values.add(bind(operand));
+            Expression value = bind(operand);
+            boolean isCondition = isCase && values.size() % 2 == 0 && values.size() < operands.size() - 1;
+            // A condition does not need the subqueries that distinguish NULL from false.
+            values.add(
+                    isCondition && containsSubquery(operand)
+                            ? Scalars.and(Scalars.toConjuncts(Operators.toBoolean(value)))
+                            : value);
         }
         branchCondition = enclosingCondition;
         return values;
@@ -384,11 +396,27 @@ final class ExpressionBinder {
         }
         if (hasName(node, "*")) {
             List<RexNode> factors = isInterval(operands.getFirst()) ? operands : operands.reversed();
-            return bindInterval(factors.getFirst()).multiply(bind(factors.getLast()));
+            return bindInterval(factors.getFirst()).multiply(bindFactor(factors.getLast()));
         }
         Interval last = bindInterval(operands.getLast());
         Interval term = hasName(node, "-") ? last.negate() : last;
         return operands.size() == 1 ? term : bindInterval(operands.getFirst()).add(term);
+    }
+
+    /** Binds the factor of an interval. A DECIMAL quotient has too few digits for microseconds, so fractions are DOUBLE. */
+    private Expression bindFactor(RexNode node) {
+        Expression value = bind(node);
+        if (value.type().isExactNumeric()
+                && !Types.isWholeNumber(value.type())
+                && findOperation(node) instanceof Operation.Named operator
+                && operator.name().matches("[-+*/]")) {
+            return Operators.bind(
+                    operator.name(),
+                    getOperands(node).stream()
+                            .map(operand -> cast(bindFactor(operand), Type.DOUBLE))
+                            .toList());
+        }
+        return value;
     }
 
     private BoundRelation bindSubquery(RexNode node) {

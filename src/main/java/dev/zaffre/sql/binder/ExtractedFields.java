@@ -17,6 +17,9 @@ import org.apache.calcite.rex.RexNode;
  * numbers, but PostgreSQL does not give them an integer type, so their division must not truncate.
  */
 final class ExtractedFields {
+    /** The target of a cast that keeps the type of its operand, and only makes it count as extracted. */
+    static final String TYPE_NAME = "?extracted";
+
     /** The functions whose result has the common type of their operands, apart from conditions and offsets. */
     private static final Set<String> PROPAGATING_FUNCTIONS = Set.of(
             "+",
@@ -33,6 +36,7 @@ final class ExtractedFields {
             "least",
             Operation.OUTER_COLUMN,
             Operation.KEY_COPY,
+            Operation.SERIES,
             Operation.LIST);
 
     /** The aggregates and window functions that return one of their input values. A sum of BIGINT is a DECIMAL already. */
@@ -59,6 +63,7 @@ final class ExtractedFields {
                                 && operands.stream().anyMatch(operand -> contains(operand, fields)));
             case Operation.Window window ->
                 SELECTING_FUNCTIONS.contains(window.definition().name()) && contains(operands.getFirst(), fields);
+            case Operation.Cast conversion -> conversion.target().name().equals(TYPE_NAME);
             case Operation.Subquery subquery -> subqueryLineNumbers.get(subquery.lineNumber());
             case null, default ->
                 (node instanceof RexInputRef field && contains(fields.get(field.getIndex())))

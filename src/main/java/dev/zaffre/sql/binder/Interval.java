@@ -196,11 +196,35 @@ record Interval(Expression months, Expression days, Expression microseconds) {
     Interval multiply(Expression factor) {
         Expression count = Coercions.requireNumber(factor);
         if (!Types.isWholeNumber(count.type())) {
-            throw createUnsupportedError("An interval can be multiplied only by an integer, not by " + count.type());
+            return multiplyByFraction(cast(count, Type.DOUBLE));
         }
         UnaryOperator<Expression> scale = field ->
                 isZero(field) ? field : call(ScalarFunction.MULTIPLY, Type.BIGINT, field, cast(count, Type.BIGINT));
         return new Interval(scale.apply(months), scale.apply(days), scale.apply(microseconds));
+    }
+
+    /** As in PostgreSQL, the fraction of a month becomes days, rounded to 6 digits. {@code factor} is a DOUBLE. */
+    private Interval multiplyByFraction(Expression factor) {
+        // A decimal quotient has fewer digits than a DOUBLE, but a third of 3 months must be a whole month.
+        Expression monthCount = roundToScale(Arithmetic.multiply(months, factor), 9);
+        Expression wholeMonths = Functions.bind("trunc", List.of(monthCount));
+        Expression carriedDays =
+                Arithmetic.multiply(Arithmetic.subtract(monthCount, wholeMonths), toLiteral(DAYS_PER_MONTH));
+        Expression dayCount = Arithmetic.multiply(days, factor);
+        Expression wholeDays = Functions.bind("trunc", List.of(dayCount));
+        Expression remainingDays =
+                Arithmetic.add(Arithmetic.subtract(dayCount, wholeDays), roundToScale(carriedDays, 6));
+        Expression duration = Arithmetic.add(
+                roundToScale(Arithmetic.multiply(remainingDays, toLiteral(DAY)), 0),
+                Arithmetic.multiply(microseconds, factor));
+        return new Interval(
+                isZero(months) ? months : cast(wholeMonths, Type.BIGINT),
+                cast(wholeDays, Type.BIGINT),
+                cast(duration, Type.BIGINT));
+    }
+
+    private static Expression roundToScale(Expression value, int scale) {
+        return Arithmetic.bindRounding(ScalarFunction.ROUND, value, toLiteral(scale));
     }
 
     /** Returns the TIMESTAMP that is this interval after {@code time}. */

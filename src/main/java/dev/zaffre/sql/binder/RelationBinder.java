@@ -98,6 +98,9 @@ public final class RelationBinder {
             case LogicalFilter filter
             when ExpressionBinder.findOperation(filter.getCondition()) instanceof Operation.WithReference reference ->
                 bindWithQuery(filter.getInput(), reference);
+            case LogicalFilter filter
+            when ExpressionBinder.hasName(filter.getCondition(), Operation.UNCORRELATED) ->
+                bindUncorrelated(filter.getInput());
             case LogicalFilter filter ->
                 hasWindowFilters(filter)
                         ? bindProject(
@@ -114,11 +117,18 @@ public final class RelationBinder {
     }
 
     private BoundRelation bindWithQuery(RelNode query, Operation.WithReference reference) {
+        return makeCopiesAgree(
+                reference.isIndependentOfOuterRow() ? bindUncorrelated(query) : bindNode(query),
+                reference.lineNumber());
+    }
+
+    /** Binds {@code query} with the same random values for all rows of the enclosing query. */
+    private BoundRelation bindUncorrelated(RelNode query) {
         Expression enclosingSeed = context.outerRowSeed;
-        context.outerRowSeed = reference.isDefinedOutsideSubquery() ? null : enclosingSeed;
+        context.outerRowSeed = null;
         BoundRelation bound = bindNode(query);
         context.outerRowSeed = enclosingSeed;
-        return makeCopiesAgree(bound, reference.lineNumber());
+        return bound;
     }
 
     /** Makes the WITH query or subquery at {@code lineNumber} repeatable, if {@code query} is one of several copies. */

@@ -12,16 +12,19 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Join;
@@ -155,8 +158,8 @@ final class SubqueryBinder {
 
     /**
      * Returns whether any row of {@code lookup} passes {@code filters}, which decides a comparison of NULL with its keys. The
-     * table cannot be scanned, so the result is an error unless a value of {@code probeKey} finds such a row. Values
-     * beyond a sample are looked up only if their table has a NULL, and until the first match.
+     * table cannot be scanned, so the result is an error unless a value of {@code probeKey} or, without filters,
+     * the existence probe finds such a row.
      */
     private Expression testHasRows(Scan lookup, List<Expression> filters, Expression probeKey) {
         if (filters.isEmpty() && lookup.table().hasExactRowCount()) {
@@ -167,14 +170,8 @@ final class SubqueryBinder {
                 ErrorCode.UNSUPPORTED,
                 "Comparing NULL with the " + (filters.isEmpty() ? "" : "filtered ") + "keys of the lookup table '"
                         + lookup.table().name() + "' requires a scan. Exclude NULL or use EXISTS");
-        Scan source = inputs.stream()
-                .flatMap(input -> findStoredScans(input, probeKey))
-                .findFirst()
-                .orElse(null);
         Relation passingRows = Relations.filter(lookup, filters);
-        if (source == null
-                || Scalars.canFail(probeKey)
-                || filters.stream().anyMatch(Scalars::canFail)
+        if (filters.stream().anyMatch(Scalars::canFail)
                 || !Decorrelator.findFreeIds(passingRows).isEmpty()) {
             return error;
         }
@@ -183,6 +180,83 @@ final class SubqueryBinder {
                 rows,
                 passingRows,
                 List.of(Coercions.compare(ScalarFunction.EQUAL, key, requireNonNull(lookup.findLookupKey()))));
+        Expression key = replaceCastsWithTryCasts(probeKey);
+        Expression hasMatch = inputs.stream()
+                .flatMap(input -> findStoredScans(input, key))
+                .findFirst()
+                .filter(_ -> !Scalars.canFail(key))
+                .map(source -> testTableHasMatch(source, key, selectMatches))
+                .orElseGet(() -> testInputHasMatch(key, selectMatches));
+        return Scalars.choose(
+                filters.isEmpty() ? or(List.of(hasMatch, testProbeHasRow(lookup))) : hasMatch, Scalars.TRUE, error);
+    }
+
+    /** Reads the existence probe of {@code lookup}; see {@link TableSchema#PROBE_SUFFIX}. */
+    private Expression testProbeHasRow(Scan lookup) {
+        TableSchema.TableColumn keyColumn = requireNonNull(lookup.columns().get(lookup.findLookupKey()));
+        TableSchema probe = new TableSchema(
+                lookup.table().name() + TableSchema.PROBE_SUFFIX,
+                lookup.table().version(),
+                List.of(keyColumn),
+                1,
+                keyColumn.name());
+        ColumnReference key = columns.create(probe, keyColumn);
+        return testAnyRow(
+                new Scan(probe, Map.of(key, keyColumn), List.of()),
+                Coercions.compare(ScalarFunction.EQUAL, key, Scalars.toLiteral("0")));
+    }
+
+    private static Expression replaceCastsWithTryCasts(Expression value) {
+        return value instanceof Expression.Call call && Scalars.canFail(call)
+                ? Scalars.call(
+                        call.function() == ScalarFunction.CAST ? ScalarFunction.TRY_CAST : call.function(),
+                        call.type(),
+                        call.arguments().stream()
+                                .map(SubqueryBinder::replaceCastsWithTryCasts)
+                                .toList())
+                : value;
+    }
+
+    /** Evaluates the input that has {@code key} again, until its first match. FALSE if that input depends on its context. */
+    private Expression testInputHasMatch(Expression key, BiFunction<Relation, Expression, Relation> selectMatches) {
+        BitSet keyIds = findColumns(key);
+        Relation source = Decorrelator.findSource(inputs.get(findInputIndex(keyIds)), keyIds);
+        Relation matches = selectMatches.apply(Relations.removeOrder(source), key);
+        if (!Decorrelator.findFreeIds(matches).isEmpty() || hasLookupWithoutKey(source)) {
+            return Scalars.FALSE;
+        }
+        // The aggregation hides the columns that the copy shares with the input.
+        ColumnReference marker = columns.create(Type.BOOLEAN);
+        Relation firstMatch = new Extend(context.repeatability.createSample(matches, 1), Map.of(marker, Scalars.TRUE));
+        ColumnReference matchCount = columns.create(Type.BIGINT);
+        return testAnyRow(
+                new Aggregate(
+                        firstMatch,
+                        List.of(),
+                        Map.of(matchCount, new Aggregation(AggregateCall.Function.COUNT, marker))),
+                test(ScalarFunction.GREATER_THAN, matchCount, Scalars.toLiteral(0)));
+    }
+
+    /** Returns whether {@code relation} reads a lookup table for whose key it has no equality. */
+    private static boolean hasLookupWithoutKey(Relation relation) {
+        return Relations.containsNode(
+                relation,
+                node -> node instanceof Scan scan
+                        && scan.findLookupKey() != null
+                        && !Relations.containsNode(
+                                relation, consumer -> hasEquality(consumer, requireNonNull(scan.findLookupKey()))));
+    }
+
+    private static boolean hasEquality(Relation node, ColumnReference column) {
+        return Relations.listExpressions(node).stream()
+                .anyMatch(condition -> condition instanceof Expression.Call call
+                        && (call.function() == ScalarFunction.EQUAL || call.function() == ScalarFunction.IN)
+                        && call.arguments().contains(column));
+    }
+
+    /** Values beyond a sample are looked up only if {@code source} has a NULL, and until the first match. */
+    private Expression testTableHasMatch(
+            Scan source, Expression probeKey, BiFunction<Relation, Expression, Relation> selectMatches) {
         Expression hasMatch = bindExists(deriveFromCopy(
                 source,
                 probeKey,
@@ -197,7 +271,7 @@ final class SubqueryBinder {
                     (scan, key) -> selectMatches.apply(new Join(JoinKind.SEMI, scan, firstNullRow, List.of()), key));
             hasMatch = or(List.of(hasMatch, bindExists(otherMatches)));
         }
-        return Scalars.choose(hasMatch, Scalars.TRUE, error);
+        return hasMatch;
     }
 
     /** Applies {@code derivation} to a copy of {@code source} with new columns, and to {@code value} in those columns. */

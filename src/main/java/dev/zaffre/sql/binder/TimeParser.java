@@ -42,7 +42,7 @@ final class TimeParser {
                     switch (patterns.getLast()) {
                         case "" ->
                             part.group().matches("[\\p{Punct}\\s]")
-                                    ? "[[:punct:]\\s]*"
+                                    ? "\\s*[[:punct:]]?\\s*"
                                     : Pattern.quote(part.group().replace("\"", ""));
                         case "YYYY" -> "\\d{4}";
                         case "MM", "DD", "HH24", "MI", "SS" -> "\\d\\d?";
@@ -129,6 +129,7 @@ final class TimeParser {
      * it never backtracks to give the digits of one field to the next.
      */
     private static String createRegex(List<String> parts) {
-        return "(?is)^\\s*(?:" + String.join("(?:", parts) + ".*" + ")?".repeat(Math.max(1, parts.size())) + "\\s*";
+        return "(?is)^(?:\\s*" + String.join("(?:", parts) + ".*" + ")?".repeat(Math.max(0, parts.size() - 1))
+                + "\\s*)?";
     }
 }

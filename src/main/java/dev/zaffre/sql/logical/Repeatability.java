@@ -48,9 +48,9 @@ public final class Repeatability {
         return rewrite(relation, findIds(values));
     }
 
-    /** Returns any {@code rowCount} rows of {@code scan}, for a consumer to which it does not matter which. */
-    public Relation createSample(Scan scan, long rowCount) {
-        samples.add(new Sort(scan, List.of(), 0, rowCount));
+    /** Returns any {@code rowCount} rows of {@code input}, for a consumer to which it does not matter which. */
+    public Relation createSample(Relation input, long rowCount) {
+        samples.add(new Sort(input, List.of(), 0, rowCount));
         return samples.getLast();
     }
 

@@ -41,6 +41,7 @@ final class Desugarer {
 
     private final List<Token> tokens;
     private long stepCount;
+    private int nextTokenIndex;
 
     private Desugarer(List<Token> tokens) {
         this.tokens = new ArrayList<>(tokens);
@@ -48,7 +49,8 @@ final class Desugarer {
 
     static List<Token> desugar(List<Token> tokens) {
         Desugarer desugarer = new Desugarer(tokens);
-        for (int index = 0; index < desugarer.tokens.size(); index++) {
+        while (desugarer.nextTokenIndex < desugarer.tokens.size()) {
+            int index = desugarer.nextTokenIndex++;
             Token token = desugarer.get(index);
             if (!token.isLiteral() && !token.is(",")) {
                 desugarer.rewriteAt(index);
@@ -88,6 +90,17 @@ final class Desugarer {
             rewriteAliasedJoin(index);
         } else if (token.isAnyOf("order", "limit", "offset", "fetch") && !isName(index)) {
             rewriteOrderedQuery(index);
+        } else if (token.isAnyOf("select", "with") && get(index - 1).is("(")) {
+            rewritePartitionSubquery(index - 1);
+        }
+    }
+
+    /** In PARTITION BY, Calcite accepts the scalar subquery at {@code start} only as the argument of a function. */
+    private void rewritePartitionSubquery(int start) {
+        if ((get(start - 1).is("by") || get(start - 1).kind() == Token.Kind.SYMBOL)
+                && matches(findPrevious(start - 1, "(", "by") - 1, List.of("partition", "by"))) {
+            replace(findPartner(start, 1), 0, ")");
+            replace(start, 0, "coalesce(");
         }
     }
 
@@ -101,7 +114,13 @@ final class Desugarer {
         // Elsewhere, the clause may directly follow a query and read the columns of its FROM, which the rewrite would
         // hide.
         boolean isTable = isItemOfFrom(start) || get(start - 1).is("as");
-        if (get(nextIndex).isAnyOf("union", "intersect", "except") || (isTable && nextIndex == clauseIndex)) {
+        boolean followsQuery = isTable && nextIndex == clauseIndex;
+        if (followsQuery && findPrevious(nextIndex - 2, "(", "order", "limit", "offset", "fetch") == start + 1) {
+            // Without the inner parentheses, the clause still reads the columns of FROM.
+            replace(nextIndex - 1, 1, "");
+            replace(start + 1, 1, "");
+            nextTokenIndex = clauseIndex - 2;
+        } else if (followsQuery || get(nextIndex).isAnyOf("union", "intersect", "except")) {
             replace(start + 1, 0, "select * from");
         }
     }

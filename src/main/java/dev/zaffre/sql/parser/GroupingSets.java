@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -21,8 +22,10 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.apache.calcite.util.Litmus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expands ROLLUP, CUBE and GROUPING SETS into one list of grouping sets. Calcite drops some repeated sets and moves others to
@@ -69,7 +72,7 @@ final class GroupingSets {
     /**
      * Makes equal select items separate keys if the grouping sets denote several of them, as in {@code SELECT k AS a, k AS b
      * ... GROUP BY CUBE (a, b)}. A key that is neither an ordinal nor an alias denotes the first item that it equals. A
-     * literal that is a key is always separated, because Calcite would replace every equal literal with that key.
+     * constant that is a key is always separated, because Calcite would replace every equal constant with that key.
      */
     static void separateEqualItems(
             SqlSelect select, UnaryOperator<SqlNode> qualifier, Predicate<SqlIdentifier> isInputColumn) {
@@ -99,16 +102,57 @@ final class GroupingSets {
         List<SqlNode> earlierKeys = new ArrayList<>();
         for (int index : itemIndexes) {
             SqlNode item = items.get(index);
-            if (isLiteral(values.get(index)) || (sets.size() > 1 && findIndex(earlierKeys, values.get(index)) >= 0)) {
+            SqlNode key = values.get(index);
+            boolean isRepeated = findIndex(earlierKeys, key) >= 0;
+            if (isLiteral(key) || (sets.size() > 1 && isRepeated)) {
                 OpaqueFunction copy = new OpaqueFunction(
                         Operation.KEY_COPY + index,
                         new Operation.Named(Operation.KEY_COPY, RewrittenSql.getLineNumber(item)));
                 items.set(
                         index,
                         NameValidator.mapAliased(item, value -> copy.createCall(item.getParserPosition(), value)));
+                if (!isRepeated) {
+                    SqlNode separatedKey = SqlUtil.stripAs(items.get(index));
+                    mapKeyReferences(select, value -> key.equalsDeep(value, Litmus.IGNORE) ? separatedKey : value);
+                }
             }
-            earlierKeys.add(values.get(index));
+            earlierKeys.add(key);
         }
+    }
+
+    /** Applies {@code mapper} where a constant denotes a group key: to arguments of GROUPING and whole keys of clauses. */
+    private static void mapKeyReferences(SqlSelect select, UnaryOperator<SqlNode> mapper) {
+        select.setGroupBy(QueryNormalizer.mapList(requireNonNull(select.getGroup()), key -> mapKeys(key, mapper)));
+        SqlShuttle shuttle = new SqlShuttle() {
+            @Override
+            public @Nullable SqlNode visit(SqlCall call) {
+                if (Operation.find(call.getOperator()) instanceof Operation.Aggregate aggregate
+                        && aggregate.name().equals("grouping")) {
+                    return QueryNormalizer.mapOperands(call, mapper);
+                }
+                return call.isA(SqlKind.QUERY) ? call : super.visit(call);
+            }
+        };
+        UnaryOperator<SqlNode> mapArguments = node -> requireNonNull(node.accept(shuttle));
+        SqlNodeList items = select.getSelectList();
+        for (int index = 0; index < items.size(); index++) {
+            items.set(index, mapArguments.apply(items.get(index)));
+        }
+        if (select.getHaving() != null) {
+            select.setHaving(mapArguments.apply(select.getHaving()));
+        }
+        if (select.getOrderList() != null) {
+            select.setOrderBy(QueryNormalizer.mapList(
+                    select.getOrderList(),
+                    key -> NameValidator.mapInputOrderKey(mapArguments.apply(key), select, mapper)));
+        }
+    }
+
+    /** Applies {@code mapper} to each key in {@code item}, an item of an expanded GROUP BY clause. */
+    static SqlNode mapKeys(SqlNode item, UnaryOperator<SqlNode> mapper) {
+        return item.isA(Set.of(SqlKind.GROUPING_SETS, SqlKind.ROW))
+                ? QueryNormalizer.mapOperands((SqlCall) item, operand -> mapKeys(operand, mapper))
+                : mapper.apply(item);
     }
 
     private static boolean isLiteral(SqlNode node) {
@@ -116,6 +160,9 @@ final class GroupingSets {
                 && switch (Operation.find(call.getOperator())) {
                     case Operation.Constant _, Operation.Placeholder _ -> true;
                     case Operation.Cast _ -> isLiteral(call.operand(0));
+                    case Operation.Named _ ->
+                        call.operandCount() > 0
+                                && call.getOperandList().stream().allMatch(GroupingSets::isLiteral);
                     case null, default -> false;
                 };
     }

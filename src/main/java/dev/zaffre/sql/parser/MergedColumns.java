@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
@@ -16,11 +18,15 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.validate.DelegatingScope;
+import org.apache.calcite.sql.validate.ListScope;
 import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites the USING and NATURAL joins of one SELECT as joins with ON, and its references to their merged columns.
+ * Rewrites the USING and NATURAL joins of each SELECT as joins with ON, and the references to their merged columns.
  * Calcite resolves those only in some clauses.
  */
 final class MergedColumns {
@@ -31,31 +37,72 @@ final class MergedColumns {
     private final RewrittenSql source;
     private final ColumnNames columnNames;
     private final Map<Operation.MergedColumn, TypeName> mergedColumnTypes;
-    private final List<FromColumn> columns;
+    /** The visible columns of each SELECT that merges columns, and of the conditions of its joins. */
+    private final IdentityHashMap<SqlNode, List<FromColumn>> columnsByScopeNode = new IdentityHashMap<>();
 
-    private MergedColumns(
-            SqlValidator validator,
-            RewrittenSql source,
-            ColumnNames columnNames,
-            Map<Operation.MergedColumn, TypeName> mergedColumnTypes,
-            SqlNode from) {
-        this.validator = validator;
-        this.source = source;
-        this.columnNames = columnNames;
-        this.mergedColumnTypes = mergedColumnTypes;
-        this.columns = rewriteFrom(from);
-    }
-
-    /** Rewrites {@code select} in place. */
-    static void rewrite(
-            SqlSelect select,
+    MergedColumns(
             SqlValidator validator,
             RewrittenSql source,
             ColumnNames columnNames,
             Map<Operation.MergedColumn, TypeName> mergedColumnTypes) {
+        this.validator = validator;
+        this.source = source;
+        this.columnNames = columnNames;
+        this.mergedColumnTypes = mergedColumnTypes;
+    }
+
+    /** Rewrites {@code select} in place, after the queries that enclose it. */
+    void rewriteSelect(SqlSelect select) {
         SqlNode from = select.getFrom();
         if (from != null && mergesColumns(from)) {
-            new MergedColumns(validator, source, columnNames, mergedColumnTypes, from).rewriteClauses(select);
+            List<FromColumn> columns = rewriteFrom(from);
+            columnsByScopeNode.put(select, columns);
+            expandStars(select, columns);
+            mapClauses(select, value -> resolve(value, columns), key -> resolve(key, columns));
+        }
+        List<ListScope> scopes = listScopes(select);
+        if (scopes.stream().skip(1).anyMatch(scope -> columnsByScopeNode.containsKey(scope.getNode()))) {
+            resolveOuterColumns(select, scopes);
+        }
+    }
+
+    /** Returns the scopes whose tables {@code select} sees, from its own outwards. */
+    private List<ListScope> listScopes(SqlSelect select) {
+        List<ListScope> scopes = new ArrayList<>();
+        SqlValidatorScope scope = validator.getRawSelectScope(select);
+        while (scope instanceof DelegatingScope nested) {
+            if (nested instanceof ListScope tables) {
+                scopes.add(tables);
+            }
+            scope = nested.getParent();
+        }
+        return scopes;
+    }
+
+    private void resolveOuterColumns(SqlSelect select, List<ListScope> scopes) {
+        UnaryOperator<SqlNode> resolver = value -> NameValidator.mapSimpleNames(
+                value,
+                name -> scopes.stream()
+                        .filter(scope -> scope.getChildren().stream()
+                                .anyMatch(table -> table.getRowType().getField(name.getSimple(), false, false) != null))
+                        .findFirst()
+                        .map(scope -> resolve(name, columnsByScopeNode.getOrDefault(scope.getNode(), List.of())))
+                        .orElse(name));
+        mapJoinConditions(select.getFrom(), resolver);
+        mapClauses(
+                select,
+                resolver,
+                key -> NameValidator.mapSimpleNames(
+                        key, name -> NameValidator.mapInputOrderKey(name, select, resolver)));
+    }
+
+    private static void mapJoinConditions(@Nullable SqlNode from, UnaryOperator<SqlNode> mapper) {
+        if (from instanceof SqlJoin join) {
+            mapJoinConditions(join.getLeft(), mapper);
+            mapJoinConditions(join.getRight(), mapper);
+            if (join.getCondition() != null) {
+                join.setOperand(5, mapper.apply(join.getCondition()));
+            }
         }
     }
 
@@ -67,34 +114,39 @@ final class MergedColumns {
                         || mergesColumns(join.getRight()));
     }
 
-    private void rewriteClauses(SqlSelect select) {
+    private void expandStars(SqlSelect select, List<FromColumn> columns) {
         Set<String> aliases = ColumnNames.collectAliases(select);
         List<SqlNode> items = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
             if (!(item instanceof SqlIdentifier star) || star.names.size() > 1) {
-                items.add(NameValidator.mapAliased(item, value -> resolve(value, columns)));
+                items.add(item);
             } else {
                 columns.forEach(column -> items.add(
                         SqlValidatorUtil.addAlias(column.value(), columnNames.createAlias(column.name(), aliases))));
             }
         }
         select.setSelectList(new SqlNodeList(items, select.getSelectList().getParserPosition()));
+    }
+
+    /** {@code keyMapper} applies to GROUP BY, QUALIFY and DISTINCT ON, where an output alias can hide an outer column. */
+    private static void mapClauses(SqlSelect select, UnaryOperator<SqlNode> mapper, UnaryOperator<SqlNode> keyMapper) {
+        select.setSelectList(
+                QueryNormalizer.mapList(select.getSelectList(), item -> NameValidator.mapAliased(item, mapper)));
         if (select.getWhere() != null) {
-            select.setWhere(resolve(select.getWhere(), columns));
+            select.setWhere(mapper.apply(select.getWhere()));
         }
         if (select.getGroup() != null) {
-            select.setGroupBy(QueryNormalizer.mapList(select.getGroup(), key -> resolve(key, columns)));
+            select.setGroupBy(QueryNormalizer.mapList(select.getGroup(), keyMapper));
         }
         if (select.getHaving() != null) {
-            select.setHaving(resolve(select.getHaving(), columns));
+            select.setHaving(mapper.apply(select.getHaving()));
         }
         if (select.getQualify() != null) {
-            select.setQualify(resolve(select.getQualify(), columns));
+            select.setQualify(keyMapper.apply(select.getQualify()));
         }
         if (select.getOrderList() != null) {
             select.setOrderBy(QueryNormalizer.mapList(
-                    select.getOrderList(),
-                    key -> NameValidator.mapInputOrderKey(key, select, input -> resolve(input, columns))));
+                    select.getOrderList(), key -> NameValidator.mapInputOrderKey(key, select, mapper)));
         }
     }
 
@@ -118,6 +170,7 @@ final class MergedColumns {
             return Stream.of(merged, left, right).flatMap(List::stream).toList();
         }
         left.addAll(right);
+        columnsByScopeNode.put(join, left);
         if (condition != null) {
             join.setOperand(5, resolve(condition, left));
         }
@@ -146,7 +199,7 @@ final class MergedColumns {
                     ? OpaqueFunction.createCall("coalesce", join, pair)
                     : sides.getFirst();
             TypeName type = mergedColumnTypes.get(column);
-            if (type != null) {
+            if (type != null && join.getJoinType() != JoinType.FULL) {
                 value = OpaqueFunction.createCast(type, column.lineNumber())
                         .createCall(join.getParserPosition(), value);
             }

@@ -71,7 +71,7 @@ final class NameValidator extends SqlValidatorImpl {
 
     private final RewrittenSql source;
     private final ColumnNames columnNames;
-    private final Map<Operation.MergedColumn, TypeName> mergedColumnTypes;
+    private final MergedColumns mergedColumns;
 
     NameValidator(
             CalciteCatalogReader catalogReader,
@@ -81,12 +81,12 @@ final class NameValidator extends SqlValidatorImpl {
         super(SqlStdOperatorTable.instance(), catalogReader, catalogReader.getTypeFactory(), CONFIG);
         this.source = source;
         this.columnNames = columnNames;
-        this.mergedColumnTypes = mergedColumnTypes;
+        this.mergedColumns = new MergedColumns(this, source, columnNames, mergedColumnTypes);
     }
 
     @Override
     protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
-        MergedColumns.rewrite(select, this, source, columnNames, mergedColumnTypes);
+        mergedColumns.rewriteSelect(select);
         expandStars(select);
         expandGroupByAll(select);
         new WindowFilters(select, this, source).moveIntoCondition();
@@ -166,7 +166,8 @@ final class NameValidator extends SqlValidatorImpl {
         if (keys != null) {
             SelectScope scope = requireNonNull(getRawSelectScope(select));
             GroupingSets.separateEqualItems(select, item -> expand(item, scope), name -> isInputColumn(name, scope));
-            select.setGroupBy(QueryNormalizer.mapList(keys, key -> resolveGroupKey(key, select)));
+            select.setGroupBy(
+                    QueryNormalizer.mapList(requireNonNull(select.getGroup()), key -> resolveGroupKey(key, select)));
         }
         super.validateGroupClause(select);
         if (select.getGroup() != null) {
@@ -176,9 +177,7 @@ final class NameValidator extends SqlValidatorImpl {
 
     /** An alias hides the column of an enclosing query only as a whole key. */
     private SqlNode resolveGroupKey(SqlNode key, SqlSelect select) {
-        return key.isA(Set.of(SqlKind.GROUPING_SETS, SqlKind.ROW))
-                ? QueryNormalizer.mapOperands((SqlCall) key, operand -> resolveGroupKey(operand, select))
-                : resolveNames(key, select, key instanceof SqlIdentifier);
+        return GroupingSets.mapKeys(key, value -> resolveNames(value, select, value instanceof SqlIdentifier));
     }
 
     /** Replaces GROUP BY ALL with the ordinals of the select items that read a column, and have no aggregate or window. */

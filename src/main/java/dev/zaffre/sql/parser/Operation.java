@@ -14,6 +14,9 @@ public sealed interface Operation {
     /** The name of the identity function around a column of an enclosing query, which exempts it from grouping. */
     String OUTER_COLUMN = "?outer";
 
+    /** The name of a condition that keeps every row, and marks a query block that calls {@code random} but reads no outer column. */
+    String UNCORRELATED = "?uncorrelated";
+
     /** The name of a group key that only makes a grouping set unique. It has no value. */
     String GROUPING_SET_TAG = "?tag";
 
@@ -81,7 +84,7 @@ public sealed interface Operation {
             implements Operation {}
 
     /** The condition of a filter that keeps every row, and marks its input as a copy of the WITH query at {@code lineNumber}. */
-    record WithReference(int lineNumber, boolean isDefinedOutsideSubquery) implements Operation {}
+    record WithReference(int lineNumber, boolean isIndependentOfOuterRow) implements Operation {}
 
     /** The equality of the column {@code name} of USING or NATURAL. The merged column is the first operand. */
     record MergedColumn(String name, int lineNumber) implements Operation {}

@@ -113,6 +113,8 @@ final class RelationConverter extends SqlToRelConverter {
                     ErrorCode.INVALID_SQL, "The query expands to more than " + MAX_QUERY_BLOCK_COUNT + " query blocks");
         }
         recordWithQueries(query);
+        int earlierRandomCount = randomCallCount;
+        int earlierArgumentCount = countArguments();
         RelRoot root = super.convertQueryRecursive(query, top, targetRowType);
         if (root.rel instanceof LogicalFilter filter) {
             // The binder takes the projection above a QUALIFY for its select list, which Calcite omits if it changes
@@ -124,7 +126,17 @@ final class RelationConverter extends SqlToRelConverter {
                     filter.getRowType(),
                     Set.of()));
         }
+        if (!outerBlocks.isEmpty()
+                && randomCallCount > earlierRandomCount
+                && countArguments() == earlierArgumentCount) {
+            root = root.withRel(addMarker(
+                    root.rel, new Operation.Named(Operation.UNCORRELATED, RewrittenSql.getLineNumber(query))));
+        }
         return root;
+    }
+
+    private RelNode addMarker(RelNode query, Operation marker) {
+        return LogicalFilter.create(query, rexBuilder.makeCall(new OpaqueFunction(Operation.CONDITION, marker)));
     }
 
     /** Returns the line numbers of the WITH queries and subqueries that have several copies. */
@@ -143,14 +155,16 @@ final class RelationConverter extends SqlToRelConverter {
     @Override
     protected void convertFrom(Blackboard block, @Nullable SqlNode from, @Nullable List<String> fieldNames) {
         recordWithQueries(from);
+        int earlierArgumentCount = countArguments();
         super.convertFrom(block, from, fieldNames);
         if (from instanceof SqlWithItem item) {
             int lineNumber = RewrittenSql.getLineNumber(item.name);
             copiedLineNumbers.add(lineNumber);
             Operation reference = new Operation.WithReference(
-                    lineNumber, depthsByLineNumber.getOrDefault(lineNumber, 0) < outerBlocks.size());
-            RexNode marker = rexBuilder.makeCall(new OpaqueFunction(Operation.CONDITION, reference));
-            block.setRoot(LogicalFilter.create(requireNonNull(block.root), marker), true);
+                    lineNumber,
+                    depthsByLineNumber.getOrDefault(lineNumber, 0) < outerBlocks.size()
+                            || countArguments() == earlierArgumentCount);
+            block.setRoot(addMarker(requireNonNull(block.root), reference), true);
         }
     }
 

@@ -31,7 +31,6 @@ enum DocumentedDifference {
     INTERVAL_COLUMN("is not a column type"),
     INFINITE_INTERVAL("An interval is never infinite"),
     BINARY_CONVERSION("`VARBINARY` has no `reverse` and no cast to or from an integer"),
-    INTERVAL_FACTOR("for a whole number `n`"),
     FORMATTED_NUMBER("`to_char` takes a date or timestamp"),
     CONSTANT_PATTERN("Regular expressions are constants"),
     LIKE_OPERANDS("`LIKE` takes only text, and always fails for a pattern that ends with its escape character");
@@ -126,7 +125,6 @@ enum DocumentedDifference {
                         && (row.hasOperand("bytea")
                                 ? row.hasTemplate("a::(smallint|integer|bigint)|reverse.*")
                                 : row.hasOperand("smallint", "integer", "bigint") && row.hasTemplate("a::bytea"));
-            case INTERVAL_FACTOR -> actual.hasError("An interval can be multiplied only by an integer");
             case FORMATTED_NUMBER ->
                 row.hasTemplate("to_char.*") && actual.isRefused() && !row.hasOperand("date", "timestamp");
             case CONSTANT_PATTERN ->

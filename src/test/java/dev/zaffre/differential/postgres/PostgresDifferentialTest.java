@@ -133,7 +133,7 @@ class PostgresDifferentialTest {
     }
 
     static Stream<String> readQueries() throws IOException {
-        return readLines("queries.sql");
+        return Stream.concat(readLines("queries.sql"), readLines("scopes-and-coercions.sql"));
     }
 
     static List<String> generateAggregations() {

@@ -31,6 +31,7 @@ class RedisQueryTest {
             {"endpoints": ["%s"], "tables": [
               {"name": "profile", "key_column": "id", "key_prefix": "p:", "columns": {"id": "INTEGER", "score": "BIGINT"}},
               {"name": "account", "key_column": "id", "key_prefix": "p:", "columns": {"id": "BIGINT", "score": "BIGINT"}},
+              {"name": "label", "key_column": "name", "key_prefix": "p:", "columns": {"name": "VARCHAR"}},
               {"name": "blocked", "key_column": "id", "key_prefix": "b:", "columns": {"id": "BIGINT"}}]}
             """;
 
@@ -52,6 +53,8 @@ class RedisQueryTest {
                 "SELECT nullif(range, 0) AS id, nullif(range, 0)::DOUBLE / 2 AS half, range AS position FROM range(22000)");
         server = new RedisServer(directory);
         server.runCommands("HSET p:1 score 7\nHSET p:21999 score 9");
+        // These keys have the prefix of the table blocked, but none is one of its rows.
+        server.runCommands("HSET b:text score 1\nHSET b:007 score 1\nSET b:-5 text");
         configurationFile =
                 Files.writeString(directory.resolve("redis.json"), CONFIGURATION.formatted(server.getUri()));
         cluster = TestCluster.start(
@@ -96,6 +99,46 @@ class RedisQueryTest {
     void anyMatchingKeyDecidesNotInForNull(long expectedCount, String condition) throws IOException {
         assertThat(fetchCount(client, "SELECT count(*) FROM sales WHERE " + condition))
                 .isEqualTo(expectedCount);
+    }
+
+    /** The filter excludes the existence probe, so only a matching outer key can decide. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            21998 | sales WHERE id::text::bigint
+            21998 | sales WHERE id + 1
+            43996 | (SELECT id FROM sales UNION ALL SELECT id FROM sales) s WHERE id
+            1     | (VALUES (21999), (5), (NULL)) s(id) WHERE id
+            21998 | (SELECT lead(id) OVER (ORDER BY position) AS id FROM sales) s WHERE id
+            1     | sales s LEFT JOIN account a ON a.id = s.id WHERE a.score + 21990
+            21998 | sales s LEFT JOIN sales t ON s.id = t.id WHERE coalesce(s.id, t.id)
+            """)
+    void aComputedMatchingKeyDecidesNotInForNull(long expectedCount, String source) throws IOException {
+        assertThat(fetchCount(
+                        client, "SELECT count(*) FROM " + source + " NOT IN (SELECT id FROM profile WHERE score = 9)"))
+                .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            21999 | sales WHERE -id NOT IN (SELECT id FROM profile)
+            21999 | sales WHERE (-id)::text NOT IN (SELECT name FROM label)
+            21999 | sales s WHERE EXISTS (SELECT 1 FROM sales t WHERE t.position = s.position AND -t.id NOT IN (SELECT id FROM account))
+            43998 | (WITH w AS (SELECT id FROM sales WHERE -id NOT IN (SELECT id FROM account)) SELECT * FROM w UNION ALL SELECT * FROM w) s
+            22000 | sales WHERE CASE WHEN id IN (SELECT id FROM blocked) THEN 0 ELSE 1 END = 1
+            """)
+    void nullIsComparedWithoutAMatchingOuterKey(long expectedCount, String from) throws IOException {
+        assertThat(fetchCount(client, "SELECT count(*) FROM " + from)).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void notInDoesNotRequireThePermissionToSampleKeys() throws IOException {
+        server.runCommands("ACL SETUSER default -randomkey");
+        try {
+            anyMatchingKeyDecidesNotInForNull(21_997, "id NOT IN (SELECT id FROM profile)");
+            aResultThatNeedsAScanIsNotGuessed("sales WHERE -id NOT IN (SELECT id FROM profile)");
+        } finally {
+            server.runCommands("ACL SETUSER default +randomkey");
+        }
     }
 
     @ParameterizedTest

@@ -21,6 +21,7 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.testing.NodeEndpoints;
 import dev.zaffre.testing.OperatorHarness;
 import io.lettuce.core.cluster.SlotHash;
@@ -250,6 +251,21 @@ class RedisSourceTest {
         servers.getLast().close();
         servers.getLast().start();
         assertThat(joinProfiles(keys, "name")).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void existenceProbeFindsTheOnlyRowOfACluster() throws IOException {
+        startCluster(2);
+        startClusterService(servers.getFirst().getUri());
+        RedisTable probe = new RedisTable(
+                configuration.tables().getFirst().name() + TableSchema.PROBE_SUFFIX, "id", "p:", List.of(), 1);
+        assertThat(runJoin(probe, Type.BIGINT, List.of(0L))).isEmpty();
+
+        servers.getFirst().runCommands("HSET p:7 age 1");
+
+        waitUntil(
+                "the probe finds the row",
+                () -> runJoin(probe, Type.BIGINT, List.of(0L)).size() == 1);
     }
 
     @Test

@@ -1,0 +1,74 @@
+package dev.zaffre.lookup.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Longs;
+import dev.zaffre.common.Futures;
+import io.lettuce.core.api.StatefulConnection;
+import io.lettuce.core.api.StatefulRedisConnection;
+import io.lettuce.core.api.async.RedisKeyAsyncCommands;
+import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Finds one Redis key of a table among a bounded number of replies to RANDOMKEY. */
+final class KeySampler {
+    private static final int FIRST_SAMPLE_SIZE = 8;
+    private static final int LAST_SAMPLE_SIZE = 512;
+
+    private final RedisKeyAsyncCommands<byte[], byte[]> commands;
+    private final RedisTable table;
+
+    KeySampler(StatefulConnection<byte[], byte[]> connection, RedisTable table) {
+        this.table = table;
+        commands = connection instanceof StatefulRedisClusterConnection<byte[], byte[]> cluster
+                ? cluster.async()
+                : ((StatefulRedisConnection<byte[], byte[]>) connection).async();
+    }
+
+    /** Returns at most one key. An empty result does not show that the table is empty. */
+    CompletableFuture<List<byte[]>> findKey() {
+        return findKey(FIRST_SAMPLE_SIZE);
+    }
+
+    private CompletableFuture<List<byte[]>> findKey(int sampleSize) {
+        List<CompletableFuture<byte[]>> replies = Stream.generate(
+                        () -> commands.randomkey().toCompletableFuture())
+                .limit(sampleSize)
+                .toList();
+        return Futures.whenAllSucceed(replies).thenCompose(_ -> {
+            List<byte[]> keys = replies.stream()
+                    .map(CompletableFuture::join)
+                    .filter(key -> key != null && isKeyOfTable(key))
+                    .limit(1)
+                    .toList();
+            return keys.isEmpty() && sampleSize < LAST_SAMPLE_SIZE
+                    ? findKey(LAST_SAMPLE_SIZE)
+                    : CompletableFuture.completedFuture(keys);
+        });
+    }
+
+    /** Returns whether some value of the key column has {@code redisKey}. */
+    private boolean isKeyOfTable(byte[] redisKey) {
+        byte[] prefix = table.keyPrefix().getBytes(UTF_8);
+        if (!Arrays.equals(prefix, 0, prefix.length, redisKey, 0, Math.min(prefix.length, redisKey.length))) {
+            return false;
+        }
+        byte[] suffix = Arrays.copyOfRange(redisKey, prefix.length, redisKey.length);
+        String text = new String(suffix, UTF_8);
+        Long number = Longs.tryParse(text);
+        return table.columns().stream()
+                .filter(column -> column.name().equals(table.keyColumn()))
+                .anyMatch(column -> switch (column.type().kind()) {
+                    case VARBINARY -> true;
+                    case VARCHAR -> Utf8.isWellFormed(suffix);
+                    case TINYINT -> number != null && text.equals(Byte.toString(number.byteValue()));
+                    case SMALLINT -> number != null && text.equals(Short.toString(number.shortValue()));
+                    case INTEGER -> number != null && text.equals(Integer.toString(number.intValue()));
+                    default -> number != null && text.equals(number.toString());
+                });
+    }
+}

@@ -1,0 +1,41 @@
+-- Random samples in correlated subqueries
+SELECT k FROM numbers WHERE EXISTS (SELECT 1 FROM (SELECT * FROM pairs ORDER BY random() LIMIT 100) s WHERE y = k)
+SELECT k, (SELECT count(*) FROM (SELECT * FROM pairs ORDER BY random() LIMIT 100) s WHERE y = k) FROM numbers
+SELECT k FROM numbers WHERE NOT EXISTS ((SELECT y FROM pairs ORDER BY random() LIMIT 100) INTERSECT SELECT k)
+SELECT count(DISTINCT (WITH w(r) AS (VALUES (random())) SELECT r + k * 0 FROM w)) FROM numbers
+SELECT count(DISTINCT (WITH w AS (SELECT random() + k * 0 AS r) SELECT r FROM (SELECT * FROM w) s)) FROM numbers
+
+-- Types of merged columns and series
+SELECT 'id-' || k, k / 4 FROM numbers JOIN (SELECT x::numeric(10, 2) AS k FROM pairs) p USING (k)
+SELECT k / 4 FROM numbers FULL JOIN (SELECT x * 0.5 AS k FROM pairs) p USING (k)
+SELECT k::text FROM (VALUES (9007199254740993)) t(k) LEFT JOIN (SELECT x::numeric(38, 30) AS k FROM pairs) p USING (k)
+SELECT k / 2 FROM numbers JOIN (SELECT extract(day FROM date '2024-01-01' + x) AS k FROM pairs) p USING (k)
+SELECT g / 2 FROM generate_series(1, extract(day FROM date '2024-01-03')) g
+
+-- Merged columns in subqueries
+SELECT (SELECT max(x) FROM pairs WHERE x <= v), (SELECT max(v) FROM numbers) FROM numbers a FULL JOIN numbers b USING (v)
+SELECT (SELECT (SELECT k) FROM (SELECT 9 AS k) s), (SELECT x FROM (SELECT k AS x) s) FROM numbers a RIGHT JOIN numbers b USING (k)
+SELECT (SELECT x AS k FROM pairs GROUP BY k ORDER BY k LIMIT 1) FROM numbers a JOIN numbers b USING (k)
+SELECT count(*) FROM numbers a JOIN numbers b USING (k) JOIN pairs ON x = (SELECT k)
+
+-- ORDER BY after a query in parentheses
+WITH t AS ((SELECT -k AS k FROM numbers) ORDER BY k + 0 LIMIT 2) SELECT * FROM t
+SELECT * FROM (((SELECT v FROM numbers)) ORDER BY k LIMIT 2 OFFSET 1) t
+
+-- Fractional factors of intervals
+SELECT (timestamp '2024-01-01' + extract(day FROM date '2024-01-01' + k) / 7 * interval '7 days')::text FROM numbers
+SELECT (timestamp '2024-01-01' + extract(month FROM date '2024-01-01' + k * 31) / 3 * interval '3 months')::text FROM numbers
+SELECT (timestamp '2024-01-31' - (k - 1.37) * interval '1 month 3 days 2 hours')::text FROM numbers
+
+-- Constant expressions as keys of grouping sets
+SELECT 'x'::text, grouping('x'::text) FROM numbers GROUP BY ROLLUP (1)
+SELECT 'x'::text, 'x'::text, grouping('x'::text) FROM numbers GROUP BY ROLLUP ('x'::text)
+SELECT -1::int AS c, coalesce(v, -1::int) FROM numbers GROUP BY ROLLUP (c, v)
+SELECT 1 + 0 AS c, count(*) FROM numbers GROUP BY CUBE (1 + 0, c)
+
+-- Subqueries as partition keys
+SELECT k, count(*) OVER (PARTITION BY (SELECT max(x) FROM pairs WHERE y = k)) FROM numbers
+SELECT k, count(*) OVER w FROM numbers WINDOW w AS (PARTITION BY v, k > (SELECT avg(y) FROM pairs))
+
+-- Spaces around the separators of a date
+SELECT to_date('2024 - 05 - 03', 'YYYY-MM-DD')::text, to_date('05 Jan, 2024', 'DD Mon YYYY')::text, to_date('2024-05', 'YYYY--MM')::text
