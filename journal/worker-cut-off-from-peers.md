@@ -9,3 +9,25 @@ The fault audit found deletes of 19 s while one worker reached the coordinators 
 
 A rewrite costs two more round trips; that was not measured. A partition that starts during a copy still costs its timeout.
 `RowChangeTest.aDeleteNeitherCopiesFromNorToAWorkerThatIsCutOffFromTheOthers` and `WorkerSessionTest.aLinkIsBrokenUntilAProbeSucceeds` show it.
+
+## Runs
+
+```sh
+audit="benchmarks/faults/run.py /tmp/retail /tmp/audit --seed 71 --timeout=60s --client-scale=0.05 --dashboard-rate=5"
+# Peer partitions
+sudo $audit --coordinators 1 --workers 4 --faults cut_worker_from_peers --fault-seconds 20 28 --seconds 150
+# Full; the options are reconstructed, and the load is lower than in earlier runs
+sudo $audit --coordinators 3 --workers 7 --faults cut_worker_from_peers split_cluster isolate_leader erase_leader restart_cluster \
+    --set exchange.fan_in=3 --set exchange.max_partitions=4 --set coordinator.max_listed_splits=0 --set storage.compaction_interval=100ms
+```
+
+They ran on five cores of a busy machine. No run had a wrong row, a stale read or a lost change.
+
+| run | code | result |
+| --- | --- | --- |
+| Peer partitions | Before | One export failed. Deletes took up to 12.4 s, and dashboards 14.6 s |
+| Peer partitions, three cores | First fix | A delete took 17.6 s: it probed twice, and then copied from the cut-off worker, probably because the good source had become suspected meanwhile |
+| Peer partitions | Final, which keeps the probes' results | No violation. Deletes took up to 10.3 s, and dashboards still 14.6 s |
+| Full | First fix | Faults ended early, because a worker got a SIGKILL from outside the audit. A change took 19 s while the leader was cut off, just after the start |
+| Full | First fix | Six changes missed the 15 s limit, each within a minute of a cold start. One query was [wrongly blamed for crashes](query-ended-worker-after-worker.md) |
+| Full | First fix, without that mistake | No slow change and no unpermitted error. 40 overlong waits and one late release; those that I examined came during a restart that took 60 s |
