@@ -27,8 +27,11 @@ public final class MetadataCodec {
     private static final int MIN_FORMAT_VERSION = 3;
     private static final int CHECKSUM_SIZE = 4;
     private static final int HEADER_SIZE = 8;
-    /** A decoded record is several times larger than its Smile encoding, so a larger one would exhaust the heap. */
+    /** A decoded record is several times larger than its Smile encoding, so a larger one may exhaust the heap. */
     private static final long MAX_INFLATED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    /** Up to this ratio, a record may exceed that limit, because earlier releases stored any index that fit in the heap. */
+    private static final long MAX_COMPRESSION_RATIO = 128;
 
     private MetadataCodec() {}
 
@@ -63,7 +66,7 @@ public final class MetadataCodec {
         }
     }
 
-    static <T extends Record> T decodeWithin(byte[] bytes, Class<T> recordClass, long maxInflatedBytes)
+    static <T extends Record> T decodeWithin(byte[] bytes, Class<T> recordClass, long baseLimitBytes)
             throws IOException {
         ByteBuffer header = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_SIZE || header.getInt(0) != computeChecksum(bytes)) {
@@ -75,6 +78,7 @@ public final class MetadataCodec {
                     recordClass,
                     "the format version is " + version + ", expected " + MIN_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
+        long maxInflatedBytes = Math.max(baseLimitBytes, MAX_COMPRESSION_RATIO * bytes.length);
         InputStream body = new ByteArrayInputStream(bytes, HEADER_SIZE, bytes.length - HEADER_SIZE);
         CountingInputStream content =
                 new CountingInputStream(ByteStreams.limit(new InflaterInputStream(body), maxInflatedBytes));

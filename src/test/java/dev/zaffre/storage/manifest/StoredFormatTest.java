@@ -4,10 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.storage.segment.ChunkExtent;
+import dev.zaffre.storage.segment.SegmentLayout;
+import dev.zaffre.storage.segment.SegmentLayout.SegmentSplit;
+import dev.zaffre.storage.segment.SegmentLayout.StoredChunk;
 import dev.zaffre.testing.Fuzzer;
 import dev.zaffre.testing.QueryRows;
 import java.io.ByteArrayInputStream;
@@ -23,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -109,6 +117,25 @@ class StoredFormatTest {
                 .hasSize(1 << 20);
         assertThatThrownBy(() -> MetadataCodec.decodeWithin(file, Values.class, 1 << 20))
                 .hasMessageContaining("inflates to more than");
+    }
+
+    /** Earlier releases bounded an index only by the heap. Equal values make it as compressible as an index can be. */
+    @Test
+    void anIndexAboveTheInflationLimitIsDecoded() throws IOException {
+        int chunkCount = 20_000;
+        List<SegmentSplit> splits = IntStream.range(0, chunkCount)
+                .mapToObj(index -> new SegmentSplit(
+                        1, List.of(new StoredChunk(new ChunkExtent(256L * index, 256, 128, 7), 0, 0, false))))
+                .toList();
+        ChunkStatistics bounds = new ChunkStatistics("78".repeat(48), "78".repeat(48), false, true);
+        byte[] file = MetadataCodec.encode(new FileIndex(
+                new DataFile(1, "t/a.parquet", 0, new int[0]),
+                null,
+                new SegmentLayout(List.of(new Column("text", Type.VARCHAR)), splits),
+                Collections.nCopies(chunkCount, List.of(bounds))));
+
+        assertThat(MetadataCodec.decodeWithin(file, FileIndex.class, 1 << 20).getSplitCount())
+                .isEqualTo(chunkCount);
     }
 
     private static void fuzzRecord(byte[] file, Class<? extends Record> recordClass) throws Exception {
