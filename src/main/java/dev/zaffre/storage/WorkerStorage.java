@@ -142,7 +142,7 @@ public final class WorkerStorage implements AutoCloseable {
     }
 
     private void registerHandlers(Transport transport, StorageDirectory directory) {
-        FileTransfer.registerHandler(transport, directory, executor);
+        FileTransfer.registerHandler(transport, directory, reconciler.getFiles()::verifyTransferRange, executor);
         transport.registerHandler(StorageMessages.RECONCILE, (_, _, _) -> reconciler.requestRound());
         transport.registerHandler(StorageMessages.STOP, (_, _, _) -> drained.complete(Empty.INSTANCE));
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,6 +73,13 @@ public final class StorageDirectory {
 
     public static String getIndexName(long fileId) {
         return HexFormat.of().toHexDigits(fileId) + ".index";
+    }
+
+    /** Returns the file id, if {@code name} is that of a copy or an index. */
+    public static Optional<Long> parseFileId(String name) {
+        return Optional.of(name)
+                .filter(DATA_OR_INDEX_NAME.asMatchPredicate())
+                .map(_ -> HexFormat.fromHexDigitsToLong(name, 0, 16));
     }
 
     public Path getRoot() {
@@ -165,10 +173,7 @@ public final class StorageDirectory {
 
     /** Returns the data files of which a copy or an index exists. */
     public Set<Long> listFileIds() throws IOException {
-        return listNames().stream()
-                .filter(DATA_OR_INDEX_NAME.asMatchPredicate())
-                .map(name -> HexFormat.fromHexDigitsToLong(name, 0, 16))
-                .collect(Collectors.toSet());
+        return listNames().stream().flatMap(name -> parseFileId(name).stream()).collect(Collectors.toSet());
     }
 
     public void deleteCopy(long fileId) throws IOException {

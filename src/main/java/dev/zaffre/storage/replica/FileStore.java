@@ -74,6 +74,17 @@ public final class FileStore {
         addFile(index);
     }
 
+    /** Verifies a range that another node requests, because a receiver that finds damage cannot withdraw this copy. */
+    public void verifyTransferRange(String name, long offset) {
+        StorageDirectory.parseFileId(name).map(heldFiles::get).ifPresent(copy -> {
+            if (name.equals(StorageDirectory.getDataName(copy.getFile().id()))) {
+                copy.verifyRange(offset, FileTransfer.RANGE_SIZE);
+            } else if (offset == 0) {
+                copy.restoreIndex(directory);
+            }
+        });
+    }
+
     public Map<Long, Long> getSizesByFileId() {
         return Maps.transformValues(heldFiles, file -> file.getFile().size());
     }

@@ -21,12 +21,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.ObjLongConsumer;
 
 /** Copies a file of one node's {@link StorageDirectory} to another node. The receiver verifies what it gets. */
 public final class FileTransfer {
     private static final RequestType<ReadRequest, Empty> READ =
             new RequestType<>("storage.read", ReadRequest.class, Empty.class);
-    private static final int RANGE_SIZE = 16 * DataFile.BLOCK_SIZE;
+    static final int RANGE_SIZE = 16 * DataFile.BLOCK_SIZE;
     static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** The response has {@link #RANGE_SIZE} bytes, unless the file ends first. */
@@ -41,8 +42,20 @@ public final class FileTransfer {
 
     /** Lets other nodes read {@code directory}. */
     public static void registerHandler(Transport transport, StorageDirectory directory, Executor executor) {
+        registerHandler(transport, directory, (_, _) -> {}, executor);
+    }
+
+    /** {@code rangeVerifier} gets the file name and the offset of each range before it is read, and may throw. */
+    public static void registerHandler(
+            Transport transport, StorageDirectory directory, ObjLongConsumer<String> rangeVerifier, Executor executor) {
         transport.registerHandler(
-                READ, (_, request, _) -> CompletableFuture.supplyAsync(() -> readRange(directory, request), executor));
+                READ,
+                (_, request, _) -> CompletableFuture.supplyAsync(
+                        () -> {
+                            rangeVerifier.accept(request.name(), request.offset());
+                            return readRange(directory, request);
+                        },
+                        executor));
     }
 
     /** Blocks until the whole file has been consumed. */

@@ -3,6 +3,9 @@ package dev.zaffre.storage.replica;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.manifest.DataFile;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.IoErrors;
@@ -20,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's copy of a data file. Thread-safe. */
 public final class LocalFile {
@@ -92,16 +96,42 @@ public final class LocalFile {
         }
     }
 
-    private FileIndex readIndex(StorageDirectory directory) {
-        FileIndex index;
+    /** Verifies up to {@code maxLength} bytes from the block at {@code offset} on. Fails as {@link #read} does. */
+    void verifyRange(long offset, int maxLength) {
+        try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            Buffer blocks = memory.allocate(Math.clamp(file.size() - offset, 0, maxLength));
+            var _ = read(source -> {
+                source.readFully(offset, blocks);
+                file.verifyBlocks(offset, blocks.asSegment());
+                return blocks;
+            });
+        }
+    }
+
+    /** Writes a missing or damaged index again. Unless it is cached, this fails as {@link #getIndex} does. */
+    void restoreIndex(StorageDirectory directory) {
+        if (findStoredIndex(directory) == null) {
+            try {
+                directory.writeIndex(getIndex());
+            } catch (IOException e) {
+                throw new ZaffreException(ErrorCode.DISK_FULL, IoErrors.describeError(e), e);
+            }
+        }
+    }
+
+    private @Nullable FileIndex findStoredIndex(StorageDirectory directory) {
         INDEX_READ_PERMITS.acquireUninterruptibly();
         try {
-            index = directory.readIndex(file.id());
+            return directory.readIndex(file.id());
         } catch (UncheckedIOException e) {
             throw new ZaffreException(ErrorCode.DISK_FULL, String.valueOf(e.getMessage()), e);
         } finally {
             INDEX_READ_PERMITS.release();
         }
+    }
+
+    private FileIndex readIndex(StorageDirectory directory) {
+        FileIndex index = findStoredIndex(directory);
         if (index == null) {
             String message = "the index of the copy " + path + " is missing or damaged";
             failureListener.accept(this, new IOException(message));
