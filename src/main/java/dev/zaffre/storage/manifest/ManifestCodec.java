@@ -88,7 +88,7 @@ public final class ManifestCodec {
                                     reader.readBlob(blobId), ManifestPart.class, part -> compactPart(part, blobId)));
         }
         return new Manifest(
-                header.schema(),
+                TypeWidening.widenSchema(header.schema(), parts),
                 header.replicaCount(),
                 header.clusteringKey(),
                 header.isModified(),

@@ -1,0 +1,87 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.StorageCluster.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.ManifestCodec;
+import dev.zaffre.storage.parquet.ChunkStatistics;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Values outside their column's type, which the previous release imported. */
+class UpgradedValuesTest {
+    private static final Path FIXTURE =
+            Path.of("src/test/resources/values-format-4").toAbsolutePath();
+
+    @Test
+    void aStoredDecimalBeyondItsPrecisionWidensItsColumn(@TempDir Path root) throws IOException {
+        try (StorageCluster cluster = startUpgradedCluster(root);
+                TableSnapshot snapshot = cluster.getWriter().pinTables()) {
+            assertThat(StorageCluster.createScan(snapshot, "decimals", null).columns())
+                    .containsExactly(new Column("v", Type.decimal(18, 2)));
+            assertThat(cluster.readTable(snapshot, "decimals"))
+                    .extracting(List::getFirst)
+                    .containsExactly(new BigDecimal("1234567890123456.78"), new BigDecimal("1.00"));
+        }
+    }
+
+    /** The table has the bytes 0xE8 and 0xE9. */
+    @Test
+    @ExpectedToFail("Each byte of stored invalid UTF-8 is read as U+FFFD")
+    void storedStringsWithInvalidUtf8StayDistinct(@TempDir Path root) throws IOException {
+        try (StorageCluster cluster = startUpgradedCluster(root)) {
+            assertThat(cluster.readTable("strings")).hasSize(2).doesNotHaveDuplicates();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listBounds")
+    void onlyABoundOutsideItsTypeChangesTheTypeAndTheVersion(
+            Type storedType, String minimum, String maximum, Type expectedType) throws IOException {
+        TableSchema stored =
+                new TableSchema("t", "1", List.of(new TableColumn("v", storedType, 2, 8, null, null)), 2, null);
+        Map<String, ChunkStatistics> statistics = Map.of("v", new ChunkStatistics(minimum, maximum, false, true));
+        ManifestCodec.EncodedManifest encoded = ManifestCodec.encode(Manifest.of(
+                stored, 1, List.of(new Manifest.Entry(1, "t/a.parquet", 1, List.of(), List.of(2), statistics))));
+
+        TableSchema decoded =
+                ManifestCodec.decode(encoded.blobIds(), encoded.newBlobs()::get).schema();
+
+        assertThat(decoded.columns().getFirst().type()).isEqualTo(expectedType);
+        assertThat(decoded.version().equals(stored.version())).isEqualTo(expectedType.equals(storedType));
+    }
+
+    static Stream<Arguments> listBounds() {
+        return Stream.of(
+                Arguments.of(Type.decimal(4, 2), "-99.99", "99.99", Type.decimal(4, 2)),
+                Arguments.of(Type.decimal(2, 2), "0", "0.99", Type.decimal(2, 2)),
+                Arguments.of(Type.decimal(4, 2), "-100.00", "1.00", Type.decimal(5, 2)),
+                Arguments.of(Type.decimal(18, 0), "0", "9000000000000000000", Type.decimal(19, 0)),
+                Arguments.of(Type.TINYINT, "-128", "127", Type.TINYINT),
+                Arguments.of(Type.TINYINT, "0", "128", Type.INTEGER),
+                Arguments.of(Type.SMALLINT, "-32769", "0", Type.INTEGER));
+    }
+
+    private static StorageCluster startUpgradedCluster(Path root) throws IOException {
+        StorageCluster cluster = new StorageCluster(root);
+        cluster.copyDisk(FIXTURE.resolve(WRITER).toString(), WRITER);
+        cluster.copyDisk(FIXTURE.resolve("worker-0").toString(), "worker-0");
+        cluster.startNodes(1);
+        return cluster;
+    }
+}
