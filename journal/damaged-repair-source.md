@@ -11,4 +11,4 @@ damaged index again from its cache, because withdrawing would give up intact row
 **Cost.** The source reads each range twice, and decodes the index once; not measured. A withdrawn last copy no longer serves queries
 on its intact columns.
 
-**Test.** `ReplicationTest.sourceOfARepairWithdrawsADamagedCopyAndRewritesADamagedIndex`.
+**Test.** `RepairSourceTest.sourceOfARepairWithdrawsADamagedCopyAndRewritesADamagedIndex`.

@@ -40,8 +40,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicationTest {
     private static final List<String> WORKERS = List.of("worker-0", "worker-1", "worker-2");
@@ -206,40 +204,6 @@ class ReplicationTest {
         cluster.stopNode(workerId);
         restartWorker(workerId);
         assertThat(listSplits()).hasSize(FILE_COUNT);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"parquet, false, 0", "parquet, true, 0", "index, false, 2", "index, true, 2"})
-    void sourceOfARepairWithdrawsADamagedCopyAndRewritesADamagedIndex(
-            String extension, boolean isDeleted, int expectedHolderCount) throws IOException {
-        cluster.setSetting("storage.restore_delay", "0");
-        cluster.setSetting("storage.report_interval", "50ms");
-        // worker-2 joins last, so it never substitutes for the other two while they start.
-        List<String> holders = WORKERS.subList(0, 2);
-        Set<Long> otherFileIds = new StorageDirectory(cluster.getNodeDirectory("worker-2")).listFileIds();
-        cluster.startNodes(3);
-        Split split = listSplits().stream()
-                .filter(candidate -> !otherFileIds.contains(candidate.fileId()))
-                .findFirst()
-                .orElseThrow();
-        Path path = cluster.listFiles(holders.getFirst(), "%016x.%s".formatted(split.fileId(), extension))
-                .getFirst();
-        byte[] original = Files.readAllBytes(path);
-        if (isDeleted) {
-            Files.delete(path);
-        } else {
-            flipBit(path);
-        }
-
-        cluster.stopNode(holders.getLast());
-
-        waitUntil(
-                "the file has " + expectedHolderCount + " live holders",
-                () -> !getHolders(split).contains(holders.getLast())
-                        && getHolders(split).size() == expectedHolderCount);
-        restartWorker(holders.getLast());
-        waitUntil("the copy is repaired", () -> getHolders(split).containsAll(holders));
-        assertThat(path).hasBinaryContent(original);
     }
 
     @Test
