@@ -13,4 +13,5 @@ Three remain in Arrow's driver 19.0.0, the latest, and `JdbcDriverTest` expects 
 - Integer and float types take any `Number` through `longValue` or `doubleValue`, and a decimal takes only a `BigDecimal`. Beside a
   column of large or unknown keys, a fraction must be truncated or a key rounded.
 - `getTimestamp` applies the JVM's offset to a timestamp without a zone. The server does not learn that offset. Declaring a zone
-  would turn the value into an instant for every client, and was not tried.
+  was tried with a JVM in New York and does not help: for 02:00, `getTimestamp` and `getObject` gave 07:00 with the zone `UTC`, and
+  21:00 of the previous day with `America/New_York`.

@@ -111,7 +111,8 @@ public final class QueryPlanner {
                 ? plan(statement)
                 : contexts.observePlanning(() -> planStatement(tokens, parameters, getGeneration(), null));
         List<ParameterType> types = parameters.listSuggestedTypes();
-        return new StatementDescription(plan.columns(), types, contexts.listTypes(types));
+        return new StatementDescription(
+                plan.columns(), types, contexts.listTypes(types), contexts.getIntegerDivisionCount());
     }
 
     private QueryPlan planStatement(

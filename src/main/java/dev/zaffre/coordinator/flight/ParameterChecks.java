@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.flight;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -11,25 +12,28 @@ import dev.zaffre.sql.parser.ParameterType.Conversion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Finds the parameters of {@code sql} whose meaning a driver's conversion can change, by describing it again. */
 record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> describer) {
     /** Each probe plans the whole statement. */
     private static final int MAX_PROBE_COUNT = 32;
 
-    /** Returns {@code types}, in which a parameter stays a date or an integer only if the statement accepts both. */
-    List<ParameterType> resolveAmbiguities(List<ParameterType> types) {
+    /** Returns the types of {@code description}, in which a parameter stays a date or an integer only if the statement accepts both. */
+    List<ParameterType> resolveAmbiguities(StatementDescription description) {
+        List<ParameterType> types = markDividedNumbers(description);
         List<ParameterType> resolvedTypes = new ArrayList<>(types);
         int probeCount = 0;
         for (int index = 0; index < types.size() && probeCount < MAX_PROBE_COUNT; index++) {
             ParameterType type = types.get(index);
             if (type.isDateOrInteger()) {
                 probeCount++;
-                List<Literal> values =
-                        new ArrayList<>(Collections.nCopies(types.size(), new Literal(Type.VARCHAR, null)));
-                values.set(index, new Literal(type.type().equals(Type.DATE) ? Type.INTEGER : Type.DATE, null));
-                resolvedTypes.set(index, new ParameterType(type.type(), type.conversion(), acceptsValues(values)));
+                Type otherType = type.type().equals(Type.DATE) ? Type.INTEGER : Type.DATE;
+                boolean acceptsBoth = describeWithType(types.size(), List.of(index), otherType)
+                        .isPresent();
+                resolvedTypes.set(index, new ParameterType(type.type(), type.conversion(), acceptsBoth));
             }
         }
         return resolvedTypes;
@@ -51,16 +55,46 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
         }
     }
 
-    private boolean acceptsValues(List<Literal> values) {
+    /** A number reaches a division of integers if the statement has fewer of those when that number is a decimal. */
+    private List<ParameterType> markDividedNumbers(StatementDescription description) {
+        List<ParameterType> types = new ArrayList<>(description.parameterTypes());
+        List<Integer> exactIndexes = IntStream.range(0, types.size())
+                .filter(index -> types.get(index).conversion() == Conversion.EXACT)
+                .boxed()
+                .toList();
+        if (description.integerDivisionCount() == 0 || exactIndexes.isEmpty()) {
+            return types;
+        }
+        for (List<Integer> indexes :
+                Lists.partition(exactIndexes, Math.ceilDiv(exactIndexes.size(), MAX_PROBE_COUNT))) {
+            if (describeWithType(types.size(), indexes, Type.decimal(2, 1))
+                    .filter(probe -> probe.integerDivisionCount() < description.integerDivisionCount())
+                    .isPresent()) {
+                for (int index : indexes) {
+                    types.set(
+                            index,
+                            new ParameterType(
+                                    Type.DOUBLE,
+                                    Conversion.DIVIDED,
+                                    types.get(index).isDateOrInteger()));
+                }
+            }
+        }
+        return types;
+    }
+
+    /** Describes the statement with {@code type} for the parameters at {@code indexes}, if it is valid with that. */
+    private Optional<StatementDescription> describeWithType(int parameterCount, List<Integer> indexes, Type type) {
+        List<Literal> values = new ArrayList<>(Collections.nCopies(parameterCount, new Literal(Type.VARCHAR, null)));
+        indexes.forEach(index -> values.set(index, new Literal(type, null)));
         try {
-            var _ = describer.apply(new SqlStatement(sql, values));
-            return true;
+            return Optional.of(describer.apply(new SqlStatement(sql, values)));
         } catch (RuntimeException e) {
             ErrorCode code = ZaffreException.from(e).getCode();
             if (code != ErrorCode.INVALID_SQL && code != ErrorCode.UNSUPPORTED) {
                 throw e;
             }
-            return false;
+            return Optional.empty();
         }
     }
 }

@@ -114,8 +114,7 @@ final class StatementProducer extends MetadataProducer {
     public void createPreparedStatement(
             ActionCreatePreparedStatementRequest request, CallContext context, StreamListener<Result> listener) {
         StatementDescription description = describeStatement(new SqlStatement(request.getQuery()), context);
-        List<ParameterType> types =
-                createChecks(request.getQuery(), context).resolveAmbiguities(description.parameterTypes());
+        List<ParameterType> types = createChecks(request.getQuery(), context).resolveAmbiguities(description);
         ActionCreatePreparedStatementResult result = ActionCreatePreparedStatementResult.newBuilder()
                 .setPreparedStatementHandle(
                         StatementHandles.encodeHandle(new SqlStatement(request.getQuery()), Set.of()))

@@ -2,6 +2,8 @@ package dev.zaffre.coordinator.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.postgres.Command.Select;
 import dev.zaffre.coordinator.postgres.Placeholders.Placeholder;
 import dev.zaffre.sql.parser.Lexer;
@@ -25,7 +27,26 @@ record InlinedValues(Select query, List<ByteBuffer> values) {
         return query.placeholders().isEmpty() && VALUE.matcher(query.sql()).find();
     }
 
-    static InlinedValues extractValues(Select query) {
+    /** Equal values in different contexts get separate types, unless GROUP BY or DISTINCT needs them to match. */
+    static Portal createPortal(Select query, QueryRunner runner) {
+        try {
+            return runner.extractInlinedValues(query, /* mergesEqualValues= */ false)
+                    .bindValues(runner);
+        } catch (RuntimeException e) {
+            if (ZaffreException.from(e).getCode() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+            return runner.extractInlinedValues(query, /* mergesEqualValues= */ true)
+                    .bindValues(runner);
+        }
+    }
+
+    private Portal bindValues(QueryRunner runner) {
+        PreparedStatement statement = new PreparedStatement(query, List.of(), 0);
+        return new Portal(statement, statement.decodeInlinedValues(values, runner), Formats.TEXT, 0);
+    }
+
+    static InlinedValues extractValues(Select query, boolean mergesEqualValues) {
         List<Token> tokens = Lexer.tokenize(query.sql());
         List<Placeholder> placeholders = new ArrayList<>();
         List<ByteBuffer> values = new ArrayList<>();
@@ -39,9 +60,10 @@ record InlinedValues(Select query, List<ByteBuffer> values) {
                     && VALUE.matcher(query.sql())
                             .region(offset - 1, query.sql().length())
                             .lookingAt()) {
-                List<String> context = tokens.subList(Math.max(0, index - 3), index + 1).stream()
-                        .map(Token::text)
-                        .toList();
+                List<String> context =
+                        tokens.subList(mergesEqualValues ? index : Math.max(0, index - 3), index + 1).stream()
+                                .map(Token::text)
+                                .toList();
                 int valueIndex = indexesByContext.computeIfAbsent(context, _ -> values.size());
                 placeholders.add(new Placeholder(
                         valueIndex,

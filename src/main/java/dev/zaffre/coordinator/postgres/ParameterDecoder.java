@@ -111,16 +111,21 @@ final class ParameterDecoder {
         return text.replaceFirst("(?i)inf(inity)?", "Infinity").replaceFirst("(?i)nan", "NaN");
     }
 
+    /** Returns a time with an offset in the format of a cast, and any other {@code text} unchanged. */
+    static String normalizeTime(String text, boolean keepsOffset) {
+        Matcher fields = TIME_WITH_OFFSET.matcher(text);
+        if (!fields.matches()) {
+            return text;
+        }
+        return fields.group("date")
+                + Objects.requireNonNullElse(fields.group("time"), " 00:00")
+                + (keepsOffset ? fields.group("offset") : "")
+                + (fields.group("era") == null && fields.group("lastEra") == null ? "" : " BC");
+    }
+
     /** Parses as a cast does, except that only a {@code timestamptz} applies an offset. */
     private static Object parseDateTime(PostgresType type, String text) {
-        Matcher fields = TIME_WITH_OFFSET.matcher(text);
-        String castText = text;
-        if (fields.matches()) {
-            castText = fields.group("date")
-                    + Objects.requireNonNullElse(fields.group("time"), " 00:00")
-                    + (type == PostgresType.TIMESTAMPTZ ? fields.group("offset") : "")
-                    + (fields.group("era") == null && fields.group("lastEra") == null ? "" : " BC");
-        }
+        String castText = normalizeTime(text, type == PostgresType.TIMESTAMPTZ);
         if (Scalars.cast(new Literal(Type.VARCHAR, castText), type.getParameterType()) instanceof Literal value) {
             // SqlStatement limits the years of Java values.
             return text.toLowerCase(Locale.ROOT).contains("infinity")

@@ -7,6 +7,7 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.StatementDescription;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,6 +25,9 @@ final class PreparedStatement {
     private final List<Integer> parameterOids;
     private final BitSet arrayIndexes = new BitSet();
     private final BitSet inferredIndexes = new BitSet();
+    /** The inferred parameters of pgjdbc that are used as local times, whatever their types. */
+    private final BitSet localTimeIndexes = new BitSet();
+
     private final long byteCount;
     /** The tables from which types were inferred. The catalog returns the same list until a table changes. */
     private WeakReference<List<TableSchema>> inferredTables = new WeakReference<>(null);
@@ -95,6 +99,20 @@ final class PreparedStatement {
         return values;
     }
 
+    /** A local time stays untyped, because a literal takes a type for each comparison of BETWEEN or IN. */
+    List<@Nullable Object> decodeInlinedValues(List<ByteBuffer> texts, QueryRunner runner) {
+        // This gives each value the type of its context.
+        var _ = describeQuery(runner);
+        List<@Nullable Object> values = decodeValues(texts, Formats.TEXT, runner);
+        for (int index = 0; index < values.size(); index++) {
+            int oid = parameterOids.get(index);
+            if (oid == PostgresType.DATE.getOid() || oid == PostgresType.TIMESTAMP.getOid()) {
+                values.set(index, removeOffset(index, texts.get(index)));
+            }
+        }
+        return values;
+    }
+
     /** With parameters, a column's scale can depend on their values, and pgjdbc rounds to a scale that it was told. */
     boolean hasFixedScales() {
         return parameterOids.isEmpty();
@@ -139,6 +157,9 @@ final class PreparedStatement {
         for (int index : untypedIndexes) {
             parameterOids.set(index, getOid(index, PostgresType.from(description.getContextType(index))));
             inferredIndexes.set(index);
+            localTimeIndexes.set(
+                    index,
+                    runner.isJdbcClient() && description.getContextType(index).isLocalTime());
         }
         return description;
     }
@@ -146,6 +167,7 @@ final class PreparedStatement {
     private void clearInferredTypes() {
         inferredIndexes.stream().forEach(index -> parameterOids.set(index, UNSPECIFIED_OID));
         inferredIndexes.clear();
+        localTimeIndexes.clear();
         areParametersDescribed = false;
     }
 
@@ -161,13 +183,23 @@ final class PreparedStatement {
                 ? getOid(index, PostgresType.TEXT)
                 : parameterOids.get(index);
         if (!arrayIndexes.get(index)) {
-            return ParameterDecoder.decodeValue(index, oid, formats.isBinary(index), bytes);
+            boolean ignoresOffset = localTimeIndexes.get(index) && !formats.isBinary(index);
+            return ParameterDecoder.decodeValue(
+                    index,
+                    oid,
+                    formats.isBinary(index),
+                    ignoresOffset ? StandardCharsets.UTF_8.encode(removeOffset(index, bytes)) : bytes);
         }
         PostgresType elementType = PostgresType.findByArrayOid(oid)
                 .orElseThrow(() -> SqlState.FEATURE_NOT_SUPPORTED.createError(
                         "Parameter $%d has the type with OID %d, expected a supported array"
                                 .formatted(index + 1, oid)));
         return ArrayDecoder.decodeArray(index, elementType, formats.isBinary(index), bytes);
+    }
+
+    private static String removeOffset(int index, ByteBuffer text) {
+        return ParameterDecoder.normalizeTime(
+                ParameterDecoder.decodeUtf8(text, "Parameter $" + (index + 1)), /* keepsOffset= */ false);
     }
 
     private void addPlaceholder(Placeholder placeholder) {

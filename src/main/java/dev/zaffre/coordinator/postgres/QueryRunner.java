@@ -48,8 +48,12 @@ final class QueryRunner {
                 : runPlanning(sql, () -> CommandParser.parseCommands(sql));
     }
 
-    InlinedValues extractInlinedValues(Select query) {
-        return runPlanning(query.sql(), () -> InlinedValues.extractValues(query));
+    InlinedValues extractInlinedValues(Select query, boolean mergesEqualValues) {
+        return runPlanning(query.sql(), () -> InlinedValues.extractValues(query, mergesEqualValues));
+    }
+
+    boolean isJdbcClient() {
+        return parameters.isJdbcClient();
     }
 
     List<TableSchema> listTables() {
@@ -59,7 +63,7 @@ final class QueryRunner {
     /** Describes the query within {@code statement}. Without one, the description is empty. */
     StatementDescription describeQuery(PreparedStatement statement, List<@Nullable Object> values) {
         if (statement.getCommand().findQuery().isEmpty()) {
-            return new StatementDescription(List.of(), List.of(), List.of());
+            return new StatementDescription(List.of(), List.of(), List.of(), 0);
         }
         SqlStatement query = translateQuery(statement, values);
         return runPlanning(query.text(), () -> catalog.describeStatement(query));

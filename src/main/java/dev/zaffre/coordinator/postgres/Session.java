@@ -133,12 +133,7 @@ final class Session implements AutoCloseable {
 
     private Portal createSimplePortal(Command command) {
         if (parameters.isJdbcClient() && command instanceof Select query && InlinedValues.mayContainValues(query)) {
-            InlinedValues inlined = runner.extractInlinedValues(query);
-            PreparedStatement statement = new PreparedStatement(inlined.query(), List.of(), 0);
-            // This gives each value the type of its context.
-            var _ = statement.describeQuery(runner);
-            return new Portal(
-                    statement, statement.decodeValues(inlined.values(), Formats.TEXT, runner), Formats.TEXT, 0);
+            return InlinedValues.createPortal(query, runner);
         }
         Formats formats = command instanceof Fetch fetch
                 ? objects.getPortal(fetch.cursorName()).getFormats()

@@ -61,6 +61,7 @@ final class ExpressionBinder {
     private final BindContext context;
     private final List<ColumnReference> fields;
     private final SubqueryBinder subqueries;
+    private final LocalTimeParameters localTimeParameters;
     private final Map<RexNode, Expression> windowResults;
     private final IdentityHashMap<RexNode, Type> types = new IdentityHashMap<>();
     /** True for the rows that reach the branch of CASE or COALESCE that is being bound, if it has a subquery. */
@@ -80,6 +81,7 @@ final class ExpressionBinder {
         this.windowResults = windowResults;
         this.context = context;
         this.fields = fields;
+        this.localTimeParameters = new LocalTimeParameters(context.columns);
         this.subqueries = new SubqueryBinder(context, inputs);
     }
 
@@ -121,6 +123,7 @@ final class ExpressionBinder {
             default -> throw createUnsupportedError("LATERAL references and nested fields are not supported");
         };
         types.put(node, value.type());
+        localTimeParameters.recordNode(node, value);
         return value;
     }
 
@@ -182,6 +185,8 @@ final class ExpressionBinder {
                     subqueries.setInput(0, series.relation());
                     return series.fields().getFirst();
                 };
+            case "in array" -> prepareOperator("in", call);
+            case "not in array" -> prepareOperator("not in", call);
             default -> prepareOperator(function.name(), call);
         };
     }
@@ -235,6 +240,8 @@ final class ExpressionBinder {
             case "current_date" -> cast(context.readClock(), Type.DATE);
             case Operation.ROW_KEY -> Functions.encodeRow(values);
             case "row" -> throw createUnsupportedError("Row values are supported only in comparisons and IN");
+            case "in", "not in" ->
+                Operators.bind(name, hasName(call, name) ? values : Operators.widenArrayComparand(values));
             case "/" -> bindDivision(operands, values);
             default -> Operators.bind(name, values);
         };

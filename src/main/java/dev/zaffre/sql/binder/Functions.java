@@ -24,6 +24,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.TypeName;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -152,13 +153,13 @@ final class Functions {
                 arguments -> callCoerced(ScalarFunction.MD5, VARCHAR, arguments, chooseStringType(arguments)));
         define("regexp_extract", 2, 3, arguments -> {
             List<Expression> allArguments = concatenate(arguments, List.of(toLiteral(0)));
-            requireConstantText(arguments.get(1), "The pattern of regexp_extract");
+            requireConstantText(arguments.get(1), "The pattern of regexp_extract", "");
             requireConstantInteger(allArguments.get(2), "The group of regexp_extract");
             return callCoerced(ScalarFunction.REGEXP_EXTRACT, VARCHAR, allArguments, VARCHAR, VARCHAR, BIGINT);
         });
         define("regexp_replace", 3, 4, Functions::bindRegexReplacement);
         define("regexp_like", 2, 2, arguments -> {
-            requireConstantText(arguments.getLast(), "The pattern of regexp_like");
+            requireConstantText(arguments.getLast(), "The pattern of regexp_like", "");
             return callCoerced(ScalarFunction.REGEXP_LIKE, BOOLEAN, arguments, VARCHAR, VARCHAR);
         });
     }
@@ -176,7 +177,7 @@ final class Functions {
                 2,
                 arguments -> TimeFormats.bindFormat(
                         requireTime(arguments.getFirst()),
-                        requireConstantText(arguments.getLast(), "The format of to_char")));
+                        requireConstantText(arguments.getLast(), "The format of to_char", "YYYY")));
         define("make_date", 3, 3, TimeFunctions::bindMakeDate);
         define(
                 "to_timestamp",
@@ -313,9 +314,9 @@ final class Functions {
 
     private static Expression bindRegexReplacement(List<Expression> arguments) {
         List<Expression> allArguments = concatenate(arguments, List.of(EMPTY));
-        requireConstantText(allArguments.get(1), "The pattern of regexp_replace");
-        requireConstantText(allArguments.get(2), "The replacement of regexp_replace");
-        String flags = requireConstantText(allArguments.get(3), "The last argument of regexp_replace");
+        requireConstantText(allArguments.get(1), "The pattern of regexp_replace", "");
+        requireConstantText(allArguments.get(2), "The replacement of regexp_replace", "");
+        String flags = requireConstantText(allArguments.get(3), "The last argument of regexp_replace", "");
         if (!flags.matches("[gi]*")) {
             throw createUnsupportedError("The flags of regexp_replace are '" + flags + "', expected g or i");
         }
@@ -362,6 +363,13 @@ final class Functions {
             return text;
         }
         throw createUnsupportedError(description + " must be a string constant");
+    }
+
+    /** Returns {@code sampleText} for a described parameter without a value. The result's type must not depend on it. */
+    static String requireConstantText(Expression value, String description, String sampleText) {
+        return ParameterContexts.isUnresolved(value) && ((Literal) value).text() == null
+                ? sampleText
+                : requireConstantText(value, description);
     }
 
     private static Expression callUnified(ScalarFunction function, List<Expression> arguments) {

@@ -18,6 +18,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.parser.ParameterContexts;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,9 +59,13 @@ final class Operators {
         }
         ScalarFunction arithmetic = ARITHMETIC.get(name);
         if (arithmetic != null) {
-            return operands.size() == 1
+            Expression result = operands.size() == 1
                     ? bindSign(name, Coercions.requireNumber(operands.getFirst()))
                     : Arithmetic.bind(arithmetic, operands.getFirst(), operands.getLast());
+            if (arithmetic == ScalarFunction.DIVIDE && result.type().isInteger()) {
+                ParameterContexts.recordIntegerDivision();
+            }
+            return result;
         }
         return switch (name) {
             case "and" -> and(operands.stream().map(Operators::toBoolean).toList());
@@ -101,6 +106,17 @@ final class Operators {
             default ->
                 or(List.of(bind(operator.substring(0, 1), firstFields), and(List.of(bind("=", firstFields), rest))));
         };
+    }
+
+    /** Widens the first of {@code operands} if it is a REAL and the others, an array's elements, are exact numbers. */
+    static List<Expression> widenArrayComparand(List<Expression> operands) {
+        List<Expression> elements = operands.subList(1, operands.size());
+        return operands.getFirst().type().equals(Type.REAL)
+                        && elements.stream().anyMatch(element -> element.type().isExactNumeric())
+                        && elements.stream().noneMatch(element -> element.type().equals(Type.REAL))
+                ? Stream.concat(Stream.of(cast(operands.getFirst(), Type.DOUBLE)), elements.stream())
+                        .toList()
+                : operands;
     }
 
     static Expression toBoolean(Expression value) {

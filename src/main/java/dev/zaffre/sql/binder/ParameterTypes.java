@@ -3,6 +3,7 @@ package dev.zaffre.sql.binder;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -150,6 +151,11 @@ record ParameterTypes(ColumnRegistry columns) {
 
     /** Returns whether {@code number} is small, or a sum or remainder of small numbers, and so is no large key. */
     private boolean hasSmallInputs(Expression number) {
+        if (number instanceof ColumnReference column
+                && columns.findDefinition(column) instanceof Call definition
+                && definition.function() == ScalarFunction.EXTRACT) {
+            return true;
+        }
         if (!(number instanceof Call call) || fitsDouble(number.type())) {
             return number.type().isExactNumeric() && estimateMagnitude(number) == Magnitude.SMALL;
         }
@@ -189,7 +195,7 @@ record ParameterTypes(ColumnRegistry columns) {
                 : exactType.precision() <= ParameterType.DOUBLE_DIGIT_COUNT;
     }
 
-    private static boolean isComparison(String name) {
+    static boolean isComparison(String name) {
         return Operators.isComparison(name) || EQUALITY_NAMES.contains(name) || name.contains("between");
     }
 }

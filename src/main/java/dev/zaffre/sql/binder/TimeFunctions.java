@@ -108,7 +108,7 @@ final class TimeFunctions {
     }
 
     static Expression callWithUnit(ScalarFunction function, List<Expression> arguments) {
-        String text = requireConstantText(arguments.getFirst(), "A date or time field");
+        String text = requireConstantText(arguments.getFirst(), "A date or time field", "day");
         Literal unit = toLiteral(text.toLowerCase(Locale.ROOT));
         Expression time = requireTime(arguments.getLast());
         Type type = function == ScalarFunction.EXTRACT ? BIGINT : time.type();

@@ -37,7 +37,7 @@ record TimeZones(Map<RexNode, Type> types) {
     /** {@code values} are the bound {@code operands}: a time and the name of a zone. */
     Expression bindConversion(List<RexNode> operands, List<Expression> values) {
         Functions.requireArgumentCount("at_timezone", values, 2, 2);
-        String name = Functions.requireConstantText(values.getLast(), "A time zone");
+        String name = Functions.requireConstantText(values.getLast(), "A time zone", "UTC");
         String zoneId = ZoneId.getAvailableZoneIds().stream()
                 .filter(name::equalsIgnoreCase)
                 .findFirst()
@@ -62,12 +62,16 @@ record TimeZones(Map<RexNode, Type> types) {
         // BETWEEN and IN compare only their first operand with the others.
         boolean isPairwise = name.contains("between") || name.matches("(not )?in");
         for (int index = 0; index < operands.size(); index++) {
-            if (new TimeZones(Map.of()).findKind(operands.get(index)) == TimeKind.INSTANT) {
+            if (isInstant(operands.get(index))) {
                 values.subList(0, isPairwise && index > 0 ? (index == 1 ? 1 : 0) : values.size())
                         .forEach(ParameterContexts::recordInstant);
                 return;
             }
         }
+    }
+
+    static boolean isInstant(RexNode node) {
+        return new TimeZones(Map.of()).findKind(node) == TimeKind.INSTANT;
     }
 
     /** Returns the kind of the argument of a function that takes either. */

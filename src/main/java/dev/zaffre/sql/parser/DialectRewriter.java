@@ -149,7 +149,10 @@ final class DialectRewriter {
             case "(" -> {
                 boolean isSeparatedByIn = groups.getFirst().functionName.equals("position");
                 openGroup(findGroupName(), token);
-                emit("(", token);
+                // The tokens that replace "= ANY(ARRAY[" share one position.
+                boolean isArray = peek(-2).is("in")
+                        && peek(-2).position().offset() == token.position().offset();
+                emit(isArray ? RewrittenSql.ARRAY_START : "(", token);
                 if (peek(-2).is("in") && !isSeparatedByIn) {
                     rewriteLiteralList();
                 }

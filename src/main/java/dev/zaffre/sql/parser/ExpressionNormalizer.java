@@ -209,7 +209,7 @@ final class ExpressionNormalizer {
         if (candidates instanceof SqlNodeList list) {
             List<SqlNode> operands = normalizeAll(list);
             operands.addFirst(value);
-            return createCall(name, call, operands);
+            return createCall(source.isArray(list) ? name + " array" : name, call, operands);
         }
         String quantifiedName = name.equals("in") ? "= some" : name.equals("not in") ? "<> all" : name;
         return createCall(quantifiedName, call, List.of(value, normalize(candidates)));

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.parser;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
@@ -9,7 +11,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +25,13 @@ import org.jspecify.annotations.Nullable;
 public final class ParameterContexts {
     private static final ScopedValue<ParameterContexts> CURRENT = ScopedValue.newInstance();
 
-    /** The type of a parameter's context. A TIMESTAMP that {@code isZoned} is PostgreSQL's {@code timestamptz}. */
-    public record ContextType(Type type, boolean isZoned) {
-        public static final ContextType TEXT = new ContextType(Type.VARCHAR, false);
+    /**
+     * The type of a parameter's context. A TIMESTAMP that {@code isZoned} is PostgreSQL's {@code timestamptz}.
+     *
+     * @param isLocalTime whether an enclosing expression uses the value as a time without a zone
+     */
+    public record ContextType(Type type, boolean isZoned, boolean isLocalTime) {
+        public static final ContextType TEXT = new ContextType(Type.VARCHAR, false, false);
     }
 
     private static final class Reference {
@@ -33,6 +42,7 @@ public final class ParameterContexts {
 
         boolean isResolved;
         boolean isZoned;
+        boolean isLocalTime;
 
         Reference(int parameterIndex) {
             this.parameterIndex = parameterIndex;
@@ -41,6 +51,14 @@ public final class ParameterContexts {
 
     private final List<Reference> references = new ArrayList<>();
     private final IdentityHashMap<Expression, Reference> referencesByValue = new IdentityHashMap<>();
+
+    private final IdentityHashMap<Expression, List<Expression>> sourcesByValue = new IdentityHashMap<>();
+    private final Set<Expression> localTimes = Sets.newIdentityHashSet();
+    private int integerDivisionCount;
+
+    public int getIntegerDivisionCount() {
+        return integerDivisionCount;
+    }
 
     public <T> T observePlanning(Supplier<T> planning) {
         return ScopedValue.where(CURRENT, this).call(planning::get);
@@ -52,18 +70,26 @@ public final class ParameterContexts {
      */
     public List<ContextType> listTypes(List<ParameterType> suggestedTypes) {
         Map<Integer, ContextType> typesByIndex = new HashMap<>();
+        Set<Integer> localTimeIndexes = references.stream()
+                .filter(reference -> reference.isLocalTime)
+                .map(reference -> reference.parameterIndex)
+                .collect(Collectors.toSet());
         for (Reference reference : references) {
             if (reference.type != null) {
                 boolean isDivided =
                         suggestedTypes.get(reference.parameterIndex).conversion() == ParameterType.Conversion.DIVIDED;
                 typesByIndex.merge(
                         reference.parameterIndex,
-                        new ContextType(reference.type, reference.isZoned && reference.type.equals(Type.TIMESTAMP)),
+                        new ContextType(
+                                reference.type,
+                                reference.isZoned && reference.type.equals(Type.TIMESTAMP),
+                                localTimeIndexes.contains(reference.parameterIndex)),
                         (first, later) -> !isDivided && losesDigits(first.type(), later.type()) ? later : first);
             }
         }
         return IntStream.range(0, suggestedTypes.size())
-                .mapToObj(index -> typesByIndex.getOrDefault(index, ContextType.TEXT))
+                .mapToObj(index -> typesByIndex.getOrDefault(
+                        index, new ContextType(Type.VARCHAR, false, localTimeIndexes.contains(index))))
                 .toList();
     }
 
@@ -84,6 +110,36 @@ public final class ParameterContexts {
     /** Records that {@code value} is an instant if it is converted to TIMESTAMP afterwards. */
     public static void recordInstant(Expression value) {
         findUnresolved(value).ifPresent(reference -> reference.isZoned = true);
+    }
+
+    public static boolean isRecording() {
+        return CURRENT.isBound();
+    }
+
+    /** Records the operands that {@code value} derives from, which constant folding may have removed from it. */
+    public static void recordSources(Expression value, List<Expression> sources) {
+        if (CURRENT.isBound()) {
+            CURRENT.get()
+                    .sourcesByValue
+                    .computeIfAbsent(value, _ -> new ArrayList<>())
+                    .addAll(sources);
+        }
+    }
+
+    /** Records that {@code value}, with its sources and {@code definitions}, is used as a time without a zone. */
+    public static void recordLocalTime(Expression value, Function<Expression, List<Expression>> definitions) {
+        if (!CURRENT.isBound() || !CURRENT.get().localTimes.add(value)) {
+            return;
+        }
+        findReference(value).ifPresent(reference -> reference.isLocalTime = true);
+        Iterables.concat(CURRENT.get().sourcesByValue.getOrDefault(value, List.of()), definitions.apply(value))
+                .forEach(source -> recordLocalTime(source, definitions));
+    }
+
+    public static void recordIntegerDivision() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().integerDivisionCount++;
+        }
     }
 
     /** Returns a literal that equals {@code value}, and identifies one reference to its parameter. */
@@ -114,9 +170,12 @@ public final class ParameterContexts {
     }
 
     private static Optional<Reference> findUnresolved(Expression value) {
+        return findReference(value).filter(reference -> !reference.isResolved);
+    }
+
+    private static Optional<Reference> findReference(Expression value) {
         return CURRENT.isBound()
                 ? Optional.ofNullable(CURRENT.get().referencesByValue.get(value))
-                        .filter(reference -> !reference.isResolved)
                 : Optional.empty();
     }
 }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record RewrittenSql(
         List<Line> lines, List<Token> tokens, Map<Integer, List<Literal>> listsByLineNumber, Parameters parameters) {
+    /** Opens a list after IN that stands for an array. It is in the text, by which parsed queries are cached. */
+    static final String ARRAY_START = "( /* array */";
+
     /** One line; {@code castTarget} is present on the subscript that stands for a cast. */
     public record Line(String text, @Nullable TypeName castTarget) {}
 
@@ -65,6 +68,10 @@ public record RewrittenSql(
 
     Token getToken(SqlNode node) {
         return getToken(getLineNumber(node));
+    }
+
+    boolean isArray(SqlNode list) {
+        return lines.get(getLineNumber(list) - 1).text().equals(ARRAY_START);
     }
 
     TypeName getCastTarget(SqlNode subscript) {

@@ -181,6 +181,39 @@ class JdbcDriverTest {
         assertThat(runPrepared("SELECT ? - quantity = 3" + source, 10)).containsExactly("true");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT abs(store_id - %s) / 2 FROM store WHERE store_id = 7",
+                "SELECT max(store_id + %s) / 2 FROM store WHERE store_id = 7",
+                "SELECT max(store_id + %s) OVER () / 2 FROM store WHERE store_id = 7",
+                "SELECT x / 2 FROM (SELECT store_id + %s AS x FROM store WHERE store_id = 7) s",
+                "SELECT 10 / (SELECT store_id + %s FROM store WHERE store_id = 6)"
+            })
+    void aWholeNumberThatReachesADivisionIndirectlyNeedsACast(String sql) throws SQLException {
+        assertThatThrownBy(() -> runPrepared(sql.formatted("?"), 2.0)).hasStackTraceContaining("?::int or ?::double");
+        assertThat(runPrepared(sql.formatted("?"), 2.5)).isEqualTo(runQuery(sql.formatted("2.5")));
+        assertThat(runPrepared(sql.formatted("?::int"), 2)).isEqualTo(runQuery(sql.formatted("2")));
+    }
+
+    @Test
+    void aWholeNumberThatDoesNotAffectADivisionNeedsNoCast() throws SQLException {
+        assertThat(runPrepared("SELECT store_id / 2 + ? FROM store WHERE store_id = 7", 2))
+                .containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM sales WHERE extract(month FROM sale_date) = ?",
+                "SELECT count(*) FROM sales WHERE extract(month FROM sale_date::timestamp) IN (?, 13)",
+                "SELECT count(*) FROM (SELECT extract(month FROM sale_date) AS m FROM sales GROUP BY 1) s WHERE m = ?"
+            })
+    void aFractionEqualsNoMonth(String sql) throws SQLException {
+        assertThat(runPrepared(sql, 1)).doesNotContain("0");
+        assertThat(runPrepared(sql, 1.5)).containsExactly("0");
+    }
+
     @Test
     void aNumberIsNotRoundedToFitItsContext() throws SQLException {
         long value = (1L << 60) + 1;

@@ -31,7 +31,9 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Binds the same values through pgjdbc here and in PostgreSQL, and compares the inferred types and the rows. */
 @EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
@@ -124,17 +126,97 @@ class ParameterDifferentialTest {
     @MethodSource("listCases")
     void aParameterHasTheSameTypeAndMeaning(String sql, List<Object> values) throws SQLException {
         for (Object value : values) {
-            List<String> expectedRows = readRows(server.getConnection(), sql, value);
-            for (int execution = 1; execution <= EXECUTION_COUNT; execution++) {
-                assertThat(readRows(connection, sql, value))
-                        .as("%s at execution %d", value, execution)
-                        .isEqualTo(expectedRows);
-            }
-            assertThat(readRows(simpleConnection, sql, value))
-                    .as("%s inlined", value)
-                    .isEqualTo(expectedRows);
+            assertRows(sql, value, readRows(server.getConnection(), sql, value));
         }
         assertThat(describeParameter(connection, sql)).isEqualTo(describeParameter(server.getConnection(), sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM sample WHERE sold_at > coalesce(?, '2020-01-01')::timestamp",
+                "SELECT count(*) FROM sample WHERE sold_at > nullif(?, '')::timestamp",
+                "WITH p AS (SELECT ? AS x) SELECT count(*) FROM sample, p WHERE sold_at > x::timestamp",
+                "SELECT x::timestamp FROM (VALUES (?), ('2020-01-01')) v(x) ORDER BY 1",
+                "SELECT ?::text::timestamp",
+                "SELECT count(*) FROM sample WHERE to_timestamp(1767280000) BETWEEN ? AND sold_at",
+                "SELECT coalesce(?, 'none')",
+                "SELECT extract(epoch FROM coalesce(?, now()))",
+                "SELECT coalesce(?, now()) = to_timestamp(1767286800 + id) FROM sample WHERE id = 0"
+            })
+    void anIndirectlyUsedTimestampHasTheSameMeaning(String sql) throws SQLException {
+        Timestamp value = Timestamp.from(NOON_IN_NEW_YORK);
+        assertRows(sql, value, readRows(server.getConnection(), sql, value));
+    }
+
+    /** The expected count is PostgreSQL's in a session with the time zone of the value. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM sample WHERE sold_at < coalesce(?, now())",
+                "SELECT count(*) FROM sample WHERE sold_at < least(?, now())::timestamp",
+                "SELECT count(*) FROM sample WHERE sold_at <= coalesce(?, now()) - INTERVAL '1 hour'",
+                "SELECT count(*) FROM sample WHERE sold_at < date_trunc('hour', coalesce(?, now()))",
+                "SELECT count(*) FROM sample WHERE (sold_at, id) < (coalesce(?, now()), 0)",
+                "SELECT count(*) FROM sample WHERE sold_at < CASE WHEN id >= 0 THEN ? ELSE now() END",
+                "WITH p AS (SELECT coalesce(?, now()) AS x) SELECT count(*) FROM sample, p WHERE sold_at < x"
+            })
+    void aTimestampWithTheClockAsItsDefaultKeepsItsLocalTime(String sql) throws SQLException {
+        assertRows(sql, Timestamp.from(NOON_IN_NEW_YORK), List.of("12"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM sample WHERE ? BETWEEN sale_date AND sold_at",
+                "SELECT count(*) FROM sample WHERE ? BETWEEN sold_at AND sale_date",
+                "SELECT count(*), ? < sold_at FROM sample GROUP BY ? < sold_at ORDER BY 1",
+                "SELECT DISTINCT ? < sold_at FROM sample ORDER BY ? < sold_at"
+            })
+    void anInlinedTimestampHasTheMeaningOfALiteral(String sql) throws SQLException {
+        String inlinedSql = "WITH unused AS (SELECT ?) " + sql.replace("?", "('2026-01-01 12:00:00-05')");
+        assertThat(readRows(simpleConnection, inlinedSql, 9))
+                .isEqualTo(readRows(server.getConnection(), inlinedSql, 9));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            date_trunc(?, sold_at)            | hour
+            to_char(sold_at, ?)               | HH24
+            sold_at::timestamptz AT TIME ZONE ? | UTC
+            id::text ~ ?                      | ^2
+            """)
+    void aParameterThatMustBeConstantIsDescribed(String expression, String value) throws SQLException {
+        String sql = "SELECT (" + expression + ")::text FROM sample WHERE id = 20";
+        aParameterHasTheSameTypeAndMeaning(sql, List.of(value));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ratio = ANY(?::numeric[])",
+                "ratio <> ALL(?::numeric[])",
+                "ratio = ANY(?::real[])",
+                "ratio = ANY(?::float8[])",
+                "ratio = ANY(?)",
+                "ratio = ANY(ARRAY[0.1, 0.5]) AND ? <> ''",
+                "ratio IN (0.1, 0.5) AND ? <> ''"
+            })
+    void aRealIsComparedWithAnArrayAsWithItsElements(String condition) throws SQLException {
+        String sql = "SELECT count(*) FROM sample WHERE " + condition;
+        assertThat(readRows(connection, sql, "{0.1,0.5}"))
+                .isEqualTo(readRows(server.getConnection(), sql, "{0.1,0.5}"));
+    }
+
+    private static void assertRows(String sql, Object value, List<String> expectedRows) throws SQLException {
+        for (int execution = 1; execution <= EXECUTION_COUNT; execution++) {
+            assertThat(readRows(connection, sql, value))
+                    .as("%s at execution %d", value, execution)
+                    .isEqualTo(expectedRows);
+        }
+        assertThat(readRows(simpleConnection, sql, value))
+                .as("%s inlined", value)
+                .isEqualTo(expectedRows);
     }
 
     private static String describeParameter(Connection database, String sql) throws SQLException {
