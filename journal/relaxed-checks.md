@@ -1,0 +1,57 @@
+# Checks that had become weaker
+
+A review of the history found six places where a test or the fault checker had been relaxed. A model that wrote none of those
+changes restored or confirmed each, and then compared every test that has changed since `72eaf68` with its earlier form.
+
+| check | outcome |
+| --- | --- |
+| `FailureCheck` joins faults of the lookup store under 1 s apart (`fe19030`) | Joining stays, because a worker retries only every 500 ms. It also excused the immediate failure of a query that had not been open in the first fault, which now counts only from the submission |
+| `ReadStatement` read estimated rows (`72fcd74`) | It reads actual rows again. The product was wrong; see below |
+| `ReleaseCheck` ignored the lookup buffer (`3ce6472`) | It checks both the bytes and the requests in flight. The gauge no longer includes the cache that a small worker keeps in the same pool |
+| `ReleaseCheck` exempted cancelled queries (`fa875f0`) | The exemption is gone. It hid that a deleted query's status never showed a later release |
+| `CatalogSimulationTest`, `DifferentialTest`, `ManifestRevisionTest` | Again 40 seeds, 100 queries, and 3 tries of 12 steps |
+| The pinned scan seeds of `TestTable` (`c0b7fe8`) | They stay. No failure depended on the seed: 8 test classes ran with 7 other seeds, and 3 of them with 20 more |
+| The doubled bound of `AttemptRaceTest` | It stays: a backup that commits returns half its token, so the same budget buys exactly twice as many. `HedgePolicyTest` has the old bound for backups that do not commit |
+
+`HistoryCheckerTest` has three new cases that the earlier checker fails. With the strict checker, the unchanged `FaultsCommandIT`
+passed 7 of 7 runs on three shared cores.
+
+## Incomplete statistics
+
+Workers report their usage in the response to a release. The fault audit saw `EXPLAIN ANALYZE` show too few rows, and a code review
+found that `released_after_ms` could be too low. `ReleaseReportTest` has a test for each cause, which fails without its fix.
+
+| cause | fix | cost |
+| --- | --- | --- |
+| When a relay took over 1 s, the coordinator asked each worker directly. Those that the relay had reached responded at once, with no usage | A worker remembers its releases, and a new direct request returns its own usage when its memory is free | Up to 10,000 entries on a worker, for 25 s; not measured |
+| A worker that was lost after its last row counted as zero | `EXPLAIN ANALYZE` runs again, and fails with `WORKER_LOST` after four runs | One more run after such a loss |
+| A deleted query kept the status of the moment of its deletion | The status is recorded again after the release | Not measured |
+
+Repeating the relayed request would not do, because a relay's response includes its children. For a lost worker, `released_after_ms`
+ends when the coordinator gives it up; nothing can report when a paused process frees its memory.
+
+## Tests that changed since `72eaf68`
+
+Most changes add cases or follow a signature. The others:
+
+| test | verdict |
+| --- | --- |
+| `ProtocolCompatibilityTest` | Weaker: it was skipped, because the new protocol version had no recorded messages. They are recorded |
+| `JdbcDriverTest` | Weaker: `quantity / ?` was dropped, although only whole numbers are now refused there. Its three fractions are back |
+| `ChangeCheck`, `PartitionChanges` | As strict: a deleted append with an explicit id must be refused, and a silent skip is a violation |
+| `WorkerChangeTest` | As strict: it expects the new refusal, and the earlier results after a drain |
+| `UpgradeTest` | As strict: exact split counts, now without pruning by Parquet footers |
+| `SortOperatorTest` | As strict: the same error, for a directory that cannot be created again |
+| `ImageStoreTest` | Stricter: an exact size in place of a lower bound |
+| `ExpressionGenerator` | As strict: it casts `EXTRACT` for DuckDB, and PostgreSQL checks the division without a cast |
+| `AggregateModel` | As strict: it skips only two new internal functions |
+| `DocumentedDifference` | Stricter: one permitted difference from PostgreSQL is gone |
+| `ArchitectureTest` | Stricter: no package may use virtual threads |
+| `SimulatedCluster`, `FakeStore`, `RedisSourceTest` | The same assertions, with slow writes added and two races of the fixtures removed |
+
+Among the new tests, `TableChangeTest.anEarlierVersionWhoseSectionsAreGoneIsBuiltAgain` failed in 3 of 7 runs. It waited only until the
+builder had deleted an index, which another worker could still hold. It now waits for every worker, and passed 32 of 32 runs.
+41 other new or extended classes ran two to four times on three overloaded cores without a failure.
+
+A new case of `RecoveryTest`, a limit with a subquery, was removed again without a stated reason. It passed 11 of 11 runs, but stays out:
+whether such a limit resumes depends on the hash of a rebuilt image, which was not shown to be independent of timing.
