@@ -205,6 +205,9 @@ SELECT extract(month FROM DATE '2026-11-27') / 2, 3 / date_part('hour', instant)
 SELECT m / 2, n / 2, (SELECT m / 4), coalesce(-m, 0) / 2, CASE WHEN m > 0 THEN 7 END / 2, CASE WHEN m < 0 THEN m ELSE 7 END / 2, max(m) OVER () / 2, count(m) OVER () / 2 FROM (SELECT m, m::bigint AS n FROM (SELECT extract(month FROM instant) AS m FROM events) t) t
 SELECT m / 2, max(m) / 2, count(m) / 2, (SELECT extract(day FROM instant) FROM events) / 2 FROM (SELECT 3 AS m UNION SELECT extract(month FROM instant) FROM events) t GROUP BY ROLLUP (m)
 
+-- A row count may end with a point
+SELECT k FROM numbers ORDER BY k FETCH FIRST 2. ROWS ONLY
+
 -- Distinct rows of a table
 SELECT count(DISTINCT s.*), count(s.*), count(*) FROM (SELECT v FROM numbers) s
 SELECT a.k, count(DISTINCT b.*), count(DISTINCT a.*) FROM numbers a LEFT JOIN numbers b ON b.k < a.k GROUP BY 1

@@ -109,7 +109,7 @@ final class DialectRewriter {
         }
         Token previous = peek(-2 - parenthesisCount);
         // Calcite would take a number that ends with its point for an integer.
-        boolean isWholeDecimal = number.text().endsWith(".") && !previous.isAnyOf("limit", "offset");
+        boolean isWholeDecimal = number.text().endsWith(".") && !previous.isAnyOf("limit", "offset", "first", "next");
         if (isWholeDecimal
                 || (!previous.isAnyOf("-", "limit", "offset")
                         && (isOperator(previous) || isOperator(peek(parenthesisCount))))) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CrashHistoryTest {
     private static final Duration RUN_TIME = Duration.ofSeconds(2);
@@ -47,6 +48,16 @@ class CrashHistoryTest {
         assertThatThrownBy(() -> endWorker("worker-0", RUN_TIME))
                 .isInstanceOf(FinalFailure.class)
                 .hasMessageContaining("[worker-0, worker-1]");
+    }
+
+    @Test
+    @ExpectedToFail("The cause of a crash is told from the queries beside it only by a third crash")
+    void aStageThatEndsWorkersFailsBeforeItEndsAThird() {
+        assertThatThrownBy(() -> {
+                    endWorker("worker-0", RUN_TIME);
+                    endWorker("worker-1", RUN_TIME);
+                })
+                .isInstanceOf(FinalFailure.class);
     }
 
     @Test
