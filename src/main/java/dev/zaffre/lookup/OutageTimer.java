@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Measures for how long one shard has left all attempts of a node unanswered. Thread-safe. */
+/** Measures for how long one shard, or one set of its servers, has left all attempts of a node unanswered. Thread-safe. */
 final class OutageTimer {
     /** After this long without an attempt in flight, the shard may have recovered unnoticed. */
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);

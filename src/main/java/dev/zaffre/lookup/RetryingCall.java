@@ -1,10 +1,13 @@
 package dev.zaffre.lookup;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -14,12 +17,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Repeats a call to the store until it succeeds or a deadline passes. An error is retried with exponential backoff. A
  * slow attempt is duplicated once and not abandoned, so a store that is merely slow still gives results. In a long outage
- * of its shard a call fails early, because the queries that wait for their turn would otherwise each add a timeout.
+ * of its servers a call fails early, because the queries that wait for their turn would otherwise each add a timeout.
  */
 final class RetryingCall<T> {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -32,21 +34,28 @@ final class RetryingCall<T> {
     /** How long any other call waits for a probe to end the outage. */
     private static final long RECOVERY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** {@code outageTimers} has one element for each shard. */
+    private static final int MAX_TIMER_COUNT = 10_000;
+
+    /** The servers that a call needs; {@code serverIds} is empty for the whole shard. */
+    record Destination(int shardIndex, Set<String> serverIds) {}
+
     record Policy(
             ScheduledExecutorService scheduler,
             Duration timeout,
             Duration hedgeDelay,
             LongAdder retries,
-            List<OutageTimer> outageTimers) {
-        static Policy create(
-                ScheduledExecutorService scheduler, Configuration configuration, LongAdder retries, int shardCount) {
+            LoadingCache<Destination, OutageTimer> outageTimers) {
+        static Policy create(ScheduledExecutorService scheduler, Configuration configuration, LongAdder retries) {
             return new Policy(
                     scheduler,
                     configuration.get(LookupSettings.TIMEOUT),
                     configuration.get(LookupSettings.HEDGE_DELAY),
                     retries,
-                    Stream.generate(OutageTimer::new).limit(shardCount).toList());
+                    CacheBuilder.newBuilder().maximumSize(MAX_TIMER_COUNT).build(CacheLoader.from(OutageTimer::new)));
+        }
+
+        OutageTimer getOutageTimer(int shardIndex, Set<String> serverIds) {
+            return outageTimers.getUnchecked(new Destination(shardIndex, serverIds));
         }
     }
 
@@ -57,9 +66,12 @@ final class RetryingCall<T> {
     private final CompletableFuture<T> result = new CompletableFuture<>();
 
     private RetryingCall(
-            Policy policy, int shardIndex, LongSupplier startNanos, Function<Duration, CompletableFuture<T>> attempt) {
+            Policy policy,
+            OutageTimer outageTimer,
+            LongSupplier startNanos,
+            Function<Duration, CompletableFuture<T>> attempt) {
         this.policy = policy;
-        outageTimer = policy.outageTimers().get(shardIndex);
+        this.outageTimer = outageTimer;
         this.startNanos = startNanos;
         this.attempt = attempt;
     }
@@ -68,11 +80,14 @@ final class RetryingCall<T> {
      * Returns the first successful result. The future fails with LOOKUP_FAILED or MEMORY_LIMIT_EXCEEDED.
      *
      * @param startNanos the System.nanoTime from which the policy's timeout counts; it may advance
-     * @param attempt makes one attempt, given its timeout, and passes what it sends to the {@link OutageTimer} of the shard
+     * @param attempt makes one attempt, given its timeout, and passes what it sends to {@code outageTimer}
      */
     static <T> CompletableFuture<T> start(
-            Policy policy, int shardIndex, LongSupplier startNanos, Function<Duration, CompletableFuture<T>> attempt) {
-        RetryingCall<T> call = new RetryingCall<>(policy, shardIndex, startNanos, attempt);
+            Policy policy,
+            OutageTimer outageTimer,
+            LongSupplier startNanos,
+            Function<Duration, CompletableFuture<T>> attempt) {
+        RetryingCall<T> call = new RetryingCall<>(policy, outageTimer, startNanos, attempt);
         call.startCall();
         return call.result;
     }

@@ -34,8 +34,7 @@ record StoreClient(
         List<ShardQueue> shardQueues = Stream.generate(() -> new ShardQueue(maxRequestCount, maxByteCount / shardCount))
                 .limit(shardCount)
                 .toList();
-        RetryingCall.Policy retryPolicy =
-                RetryingCall.Policy.create(scheduler, configuration, metrics.retries(), shardCount);
+        RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(scheduler, configuration, metrics.retries());
         return new StoreClient(
                 source,
                 shardQueues,

@@ -10,6 +10,7 @@ import dev.zaffre.memory.MemoryContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -65,8 +66,12 @@ final class StoreRequest {
         }
         CompletableFuture<Long> nextResponse =
                 client.shardQueues().get(shardIndex).getNextResponse();
+        OutageTimer outageTimer = client.retryPolicy().getOutageTimer(shardIndex, findServerIds());
         var _ = RetryingCall.start(
-                        client.retryPolicy(), shardIndex, () -> nextResponse.getNow(startNanos), this::sendAttempt)
+                        client.retryPolicy(),
+                        outageTimer,
+                        () -> nextResponse.getNow(startNanos),
+                        timeout -> sendAttempt(outageTimer, timeout))
                 .whenComplete((unprocessedParts, failure) -> {
                     if (failure instanceof RefusedLookupException && parts.size() > 1) {
                         // The cause may be a key of one group, which must not fail the others.
@@ -85,6 +90,21 @@ final class StoreRequest {
                 });
     }
 
+    private Set<String> findServerIds() {
+        if (!client.source().isClustered()) {
+            return Set.of();
+        }
+        try (MemoryContext memory = client.bufferMemory().createChild()) {
+            VectorBuilder keys = new VectorBuilder(cache.getProjection().keyType(), memory);
+            parts.forEach(part -> part.group().appendKeys(part.keyIndexes(), keys));
+            return client.source()
+                    .findServerIds(cache.getProjection(), new Batch(keys.getRowCount(), List.of(keys.build())));
+        } catch (RuntimeException _) {
+            // sendAttempt takes the same steps, and reports their failure to the groups.
+            return Set.of();
+        }
+    }
+
     /** Sends some of this request's keys again, under its permit. */
     private CompletableFuture<Boolean> executeParts(List<Part> remainingParts) {
         StoreRequest remainder = new StoreRequest(client, cache, shardIndex, remainingParts);
@@ -93,7 +113,7 @@ final class StoreRequest {
     }
 
     /** Returns the keys that the store left unprocessed. */
-    private CompletableFuture<List<Part>> sendAttempt(Duration timeout) {
+    private CompletableFuture<List<Part>> sendAttempt(OutageTimer outageTimer, Duration timeout) {
         MemoryContext memory = client.bufferMemory().createChild();
         try {
             VectorBuilder keys = new VectorBuilder(cache.getProjection().keyType(), memory);
@@ -115,9 +135,7 @@ final class StoreRequest {
                     shardIndex,
                     isInteractive,
                     cache.getFreshness().getCreationNanos());
-            return client.retryPolicy()
-                    .outageTimers()
-                    .get(shardIndex)
+            return outageTimer
                     .trackAttempt(client.source()
                             .fetchRows(request, new Batch(sentKeyCount, List.of(keys.build())), memory, timeout))
                     .thenApply(result -> deliverResult(result, sentParts, sentKeyCount))

@@ -54,7 +54,7 @@ public final class VersionChecker {
 
     VersionChecker(LookupSource source, ScheduledExecutorService scheduler, Configuration configuration) {
         this.source = source;
-        retryPolicy = RetryingCall.Policy.create(scheduler, configuration, new LongAdder(), source.getShardCount());
+        retryPolicy = RetryingCall.Policy.create(scheduler, configuration, new LongAdder());
         uncheckedTableNames = configuration.get(LookupSettings.MAX_STALENESS).keySet();
         maxCheckingWorkerCount = configuration.get(LookupSettings.MAX_CHECKING_WORKERS);
     }
@@ -100,14 +100,14 @@ public final class VersionChecker {
         }
         long startNanos = System.nanoTime();
         return Futures.collectResults(IntStream.range(0, source.getShardCount())
-                .mapToObj(shardIndex -> RetryingCall.start(
-                        retryPolicy,
-                        shardIndex,
-                        () -> startNanos,
-                        timeout -> retryPolicy
-                                .outageTimers()
-                                .get(shardIndex)
-                                .trackAttempt(source.fetchVersion(tableName, shardIndex, timeout))))
+                .mapToObj(shardIndex -> {
+                    OutageTimer outageTimer = retryPolicy.getOutageTimer(shardIndex, Set.of());
+                    return RetryingCall.start(
+                            retryPolicy,
+                            outageTimer,
+                            () -> startNanos,
+                            timeout -> outageTimer.trackAttempt(source.fetchVersion(tableName, shardIndex, timeout)));
+                })
                 .toList());
     }
 

@@ -8,18 +8,23 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.lookup.source.LookupRequest;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.LookupSource;
+import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.testing.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A store whose rows are computed, and whose requests a test answers when and how it likes. */
 final class FakeStore implements LookupSource {
@@ -27,6 +32,9 @@ final class FakeStore implements LookupSource {
     private final int maxKeyCount;
     final ConcurrentLinkedQueue<Request> requests = new ConcurrentLinkedQueue<>();
     final AtomicInteger versionCheckCount = new AtomicInteger();
+
+    /** If set, negative keys are on a server of their own. */
+    volatile boolean isClustered;
 
     volatile String version = "v1";
     volatile Function<Object, Boolean> isPresent = _ -> true;
@@ -65,6 +73,18 @@ final class FakeStore implements LookupSource {
     }
 
     @Override
+    public boolean isClustered() {
+        return isClustered;
+    }
+
+    @Override
+    public Set<String> findServerIds(Projection projection, Batch keys) {
+        return IntStream.range(0, keys.rowCount())
+                .mapToObj(row -> keys.getColumn(0).getLong(row) < 0 ? "negative" : "positive")
+                .collect(Collectors.toSet());
+    }
+
+    @Override
     public int getMaxKeyCount() {
         return maxKeyCount;
     }
@@ -99,14 +119,18 @@ final class FakeStore implements LookupSource {
         final List<Object> keys = new ArrayList<>();
         final CompletableFuture<LookupResult> result = new CompletableFuture<>();
         private final MemoryContext memory;
+        private final AtomicBoolean isAnswered = new AtomicBoolean();
 
         Request(LookupRequest header, MemoryContext memory) {
             this.header = header;
             this.memory = memory;
         }
 
+        /** Only the first call has an effect, because a test and {@code requestAction} may both answer a new request. */
         void answer() {
-            result.complete(readRows(keys.size()));
+            if (isAnswered.compareAndSet(false, true)) {
+                result.complete(readRows(keys.size()));
+            }
         }
 
         /** Reads the first {@code processedCount} keys, and leaves the others unprocessed. */

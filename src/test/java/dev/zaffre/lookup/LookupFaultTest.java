@@ -309,6 +309,30 @@ class LookupFaultTest {
         }
     }
 
+    @Test
+    void aLongOutageOfOneServerDoesNotFailTheKeysOfAnother() {
+        store.isClustered = true;
+        store.holdRequests();
+        Map<String, String> settings = Map.of("lookup.timeout", "2s", "lookup.hedge_delay", "1h");
+        try (LookupFixture fixture = new LookupFixture(store, settings);
+                Query failing = fixture.startQuery(10);
+                Query healthy = fixture.startQuery(10)) {
+            failing.addKeys(createKeys(-10, 0));
+            store.awaitOpenRequests(1);
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            Polling.waitUntil("the outage is long", () -> stopwatch.elapsed().toMillis() > 3_100);
+
+            healthy.addKeys(createKeys(0, 10));
+            store.awaitOpenRequests(2);
+            stopwatch.reset().start();
+            Polling.waitUntil(
+                    "a probe would have failed", () -> stopwatch.elapsed().toMillis() > 1_200);
+            store.listOpenRequests().forEach(Request::answer);
+
+            assertThat(healthy.readRows()).isEqualTo(createExpectedRows("v1", createKeys(0, 10)));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 3000})
     void largeRowsAreJoinedInRangesThatFitTheMemory(int distinctKeyCount) {

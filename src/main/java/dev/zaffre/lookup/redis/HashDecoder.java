@@ -36,26 +36,32 @@ final class HashDecoder {
     private final List<Column> columns;
     private final MemoryContext memory;
     private final int prefixLength;
-    private final List<byte[]> redisKeys = new ArrayList<>();
+    private final List<byte[]> redisKeys;
 
     /** Copies the only column of {@code keys}. */
     HashDecoder(RedisTable table, List<Column> columns, Batch keys, MemoryContext memory) {
         this.table = table;
         this.columns = columns;
         this.memory = memory;
+        prefixLength = table.keyPrefix().getBytes(UTF_8).length;
+        redisKeys = encodeKeys(table, keys);
+    }
+
+    static List<byte[]> encodeKeys(RedisTable table, Batch keys) {
+        List<byte[]> redisKeys = new ArrayList<>();
         byte[] prefix = table.keyPrefix().getBytes(UTF_8);
-        prefixLength = prefix.length;
         Vector column = keys.getColumn(0);
         for (int row = 0; row < keys.rowCount(); row++) {
             // Decoding a string would replace the bytes that are not UTF-8, and so name another key.
             byte[] text = column.getLayout() == Layout.STRING
                     ? JavaValues.getBytes(column, row)
                     : String.valueOf(JavaValues.get(column, row)).getBytes(UTF_8);
-            redisKeys.add(ByteBuffer.allocate(prefixLength + text.length)
+            redisKeys.add(ByteBuffer.allocate(prefix.length + text.length)
                     .put(prefix)
                     .put(text)
                     .array());
         }
+        return redisKeys;
     }
 
     static String quoteBytes(byte[] bytes) {

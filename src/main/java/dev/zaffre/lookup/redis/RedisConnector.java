@@ -12,12 +12,19 @@ import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
+import io.lettuce.core.cluster.SlotHash;
+import io.lettuce.core.cluster.models.partitions.Partitions;
+import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.codec.ByteArrayCodec;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +50,9 @@ final class RedisConnector implements AutoCloseable {
     @GuardedBy("this")
     private @Nullable CompletableFuture<Session> connection;
 
+    /** The nodes of a cluster when it was last reached. */
+    private volatile Partitions topology = new Partitions();
+
     RedisConnector(RedisConfiguration configuration) {
         SslOptions.Builder sslOptions = SslOptions.builder().jdkSslProvider();
         if (configuration.caFile() != null) {
@@ -66,7 +76,10 @@ final class RedisConnector implements AutoCloseable {
             opener = () -> clusterClient
                     .refreshPartitionsAsync()
                     .thenCompose(_ -> clusterClient.connectAsync(ByteArrayCodec.INSTANCE))
-                    .thenApply(open -> new Session(open, new PrimaryCheck(open)));
+                    .thenApply(open -> {
+                        topology = open.getPartitions();
+                        return new Session(open, new PrimaryCheck(open));
+                    });
         } else {
             RedisURI endpoint = RedisURI.builder(configuration.endpoints().getFirst())
                     .withTimeout(SILENCE_TIMEOUT)
@@ -87,6 +100,15 @@ final class RedisConnector implements AutoCloseable {
                     CompletableFuture.supplyAsync(opener, BlockingTasks::start).thenCompose(Function.identity());
         }
         return connection;
+    }
+
+    /** Returns the ids of the last known primaries of {@code keys}. */
+    Set<String> findPrimaryIds(List<byte[]> keys) {
+        return keys.stream()
+                .map(key -> topology.getPartitionBySlot(SlotHash.getSlot(key)))
+                .filter(Objects::nonNull)
+                .map(RedisClusterNode::getNodeId)
+                .collect(Collectors.toSet());
     }
 
     /** Closes a result of {@link #getConnection}, which fails its other commands, unless it has been replaced. */

@@ -18,6 +18,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -71,6 +72,16 @@ public final class RedisSource implements LookupSource {
     @Override
     public CompletableFuture<List<TableSchema>> describeTables(int shardIndex, Duration timeout) {
         return CompletableFuture.completedFuture(schemas);
+    }
+
+    @Override
+    public boolean isClustered() {
+        return configuration.cluster();
+    }
+
+    @Override
+    public Set<String> findServerIds(Projection projection, Batch keys) {
+        return connector.findPrimaryIds(HashDecoder.encodeKeys(findTable(projection), keys));
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.TableSchema;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,6 +24,16 @@ public interface LookupSource extends AutoCloseable {
 
     /** Returns the lookup tables, with the row count and the data version of one shard. */
     CompletableFuture<List<TableSchema>> describeTables(int shardIndex, Duration timeout);
+
+    /** Returns whether the keys of one shard are on several servers, which fail independently. */
+    default boolean isClustered() {
+        return false;
+    }
+
+    /** Returns the ids of the last known servers of {@code keys}, if the store {@link #isClustered}. Sends no request. */
+    default Set<String> findServerIds(Projection projection, Batch keys) {
+        return Set.of();
+    }
 
     /** Returns false if {@link #fetchVersion} gives {@link #UNKNOWN_VERSION} without asking the store. */
     default boolean hasVersions() {

@@ -30,6 +30,7 @@ final class BindContext {
     final UniqueKeys uniqueKeys;
     final Estimator estimator;
     final Repeatability repeatability;
+    final WithSnapshots withSnapshots;
     final ExtractedFields extractedFields = new ExtractedFields();
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
@@ -47,7 +48,13 @@ final class BindContext {
     private final Map<Integer, Long> seedsByLineNumber = new HashMap<>();
     private @Nullable LocalDateTime startTime;
 
-    BindContext(ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys, Estimator estimator) {
+    BindContext(
+            ParsedQuery query,
+            ColumnRegistry columns,
+            UniqueKeys uniqueKeys,
+            Estimator estimator,
+            WithSnapshots withSnapshots) {
+        this.withSnapshots = withSnapshots;
         this.source = query.source();
         this.query = query;
         this.columns = columns;

@@ -25,6 +25,7 @@ import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.optimizer.SnapshotSizes;
 import dev.zaffre.sql.parser.FunctionNames;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParsedQuery;
@@ -56,6 +57,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns Calcite's untyped relational tree into a typed logical plan without subqueries. */
 public final class RelationBinder {
+    /** Up to this size of their looked-up rows, WITH queries stay inlined, so that the filters of each reference reach the scans. */
+    private static final double MAX_INLINED_SNAPSHOT_BYTES = 4 << 20;
+
     public static final FunctionNames FUNCTION_NAMES =
             new FunctionNames(Sets.union(Functions.listNames(), ExpressionBinder.CONTEXT_FUNCTIONS));
 
@@ -69,11 +73,26 @@ public final class RelationBinder {
 
     public static LogicalQuery bind(
             ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys, Estimator estimator) {
-        BindContext context = new BindContext(query, columns, uniqueKeys, estimator);
+        WithSnapshots disabledSnapshots = new WithSnapshots(false);
+        LogicalQuery inlined = bindQuery(new BindContext(query, columns, uniqueKeys, estimator, disabledSnapshots));
+        SnapshotSizes sizes = new SnapshotSizes(columns, estimator, uniqueKeys);
+        double inlinedByteCount = disabledSnapshots.hasCandidate() ? sizes.estimateByteCount(inlined) : 0;
+        if (inlinedByteCount <= MAX_INLINED_SNAPSHOT_BYTES) {
+            return inlined;
+        }
+        LogicalQuery materialized =
+                bindQuery(new BindContext(query, columns, uniqueKeys, estimator, new WithSnapshots(true)));
+        return sizes.estimateByteCount(materialized) < inlinedByteCount ? materialized : inlined;
+    }
+
+    private static LogicalQuery bindQuery(BindContext context) {
+        ParsedQuery query = context.query;
+        ColumnRegistry columns = context.columns;
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
         Optional<ParsedQuery> withCasts = query.castMergedColumns().apply(context.mergedColumnTypes);
         if (withCasts.isPresent()) {
-            return bind(withCasts.get(), columns, uniqueKeys, estimator);
+            return bindQuery(new BindContext(
+                    withCasts.get(), columns, context.uniqueKeys, context.estimator, context.withSnapshots));
         }
         Relations.checkSize(root.relation());
         return new LogicalQuery(
@@ -117,9 +136,9 @@ public final class RelationBinder {
     }
 
     private BoundRelation bindWithQuery(RelNode query, Operation.WithReference reference) {
+        BoundRelation bound = reference.isIndependentOfOuterRow() ? bindUncorrelated(query) : bindNode(query);
         return makeCopiesAgree(
-                reference.isIndependentOfOuterRow() ? bindUncorrelated(query) : bindNode(query),
-                reference.lineNumber());
+                context.withSnapshots.replaceReference(context, bound, reference.lineNumber()), reference.lineNumber());
     }
 
     /** Binds {@code query} with the same random values for all rows of the enclosing query. */

@@ -16,6 +16,7 @@ import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Aggregation;
+import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import java.util.HashMap;
@@ -42,6 +43,7 @@ final class ReproducibleSums {
         boolean hasSum = switch (node) {
             case Aggregate aggregate -> aggregate.hasApproximateSum();
             case Window window -> window.calls().values().stream().anyMatch(ReproducibleSums::isApproximateSum);
+            case Snapshot _ -> true; // Its sums are already replaced.
             default -> false;
         };
         return Math.max(
@@ -55,7 +57,7 @@ final class ReproducibleSums {
         return call.function() == WindowCall.Function.SUM && call.type().equals(Type.DOUBLE);
     }
 
-    private Relation replaceSums(Relation node) {
+    Relation replaceSums(Relation node) {
         return switch (Relations.mapInputs(node, this::replaceSums)) {
             case Aggregate aggregate -> replaceAggregations(aggregate);
             case Window window -> replaceCalls(window);

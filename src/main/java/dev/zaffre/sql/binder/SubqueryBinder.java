@@ -254,7 +254,7 @@ final class SubqueryBinder {
                         && call.arguments().contains(column));
     }
 
-    /** Values beyond a sample are looked up only if {@code source} has a NULL, and until the first match. */
+    /** Values beyond a sample are looked up only if an outer row has a NULL, and until the first match. */
     private Expression testTableHasMatch(
             Scan source, Expression probeKey, BiFunction<Relation, Expression, Relation> selectMatches) {
         Expression hasMatch = bindExists(deriveFromCopy(
@@ -262,9 +262,8 @@ final class SubqueryBinder {
                 probeKey,
                 (scan, key) -> selectMatches.apply(context.repeatability.createSample(scan, KEY_SAMPLE_SIZE), key)));
         if (source.table().rowCount() > KEY_SAMPLE_SIZE) {
-            Relation nullRows = deriveFromCopy(
-                    source, probeKey, (scan, key) -> new Filter(scan, List.of(test(ScalarFunction.IS_NULL, key))));
-            Relation firstNullRow = new Sort(nullRows, List.of(), 0, 1);
+            Relation firstNullRow = OuterNullKeys.findFirstRow(
+                    context, inputs.get(findInputIndex(findColumns(probeKey))), source, probeKey);
             Relation otherMatches = deriveFromCopy(
                     source,
                     probeKey,

@@ -4,6 +4,7 @@ import static dev.zaffre.sql.logical.Scalars.test;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.Sets;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
@@ -23,9 +24,11 @@ import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,12 +80,25 @@ final class LookupSnapshots {
                 root,
                 scansByTable.values().stream()
                         .map(scans -> new LookupSnapshots(columns, query.repeatability(), scans, readIds))
-                        .toList());
+                        .toList(),
+                new IdentityHashMap<>());
     }
 
-    private static Stream<Relation> listNodes(Relation node) {
-        return Stream.concat(
-                Stream.of(node), Relations.listInputs(node).stream().flatMap(LookupSnapshots::listNodes));
+    /** Lists each node as often as it is evaluated, so those of a snapshot once. */
+    static Stream<Relation> listNodes(Relation root) {
+        Stream.Builder<Relation> nodes = Stream.builder();
+        collectNodes(root, Sets.newIdentityHashSet(), nodes);
+        return nodes.build();
+    }
+
+    private static void collectNodes(Relation node, Set<Snapshot> visitedSnapshots, Stream.Builder<Relation> nodes) {
+        if (!(node instanceof Snapshot snapshot)) {
+            nodes.add(node);
+            Relations.listInputs(node).forEach(input -> collectNodes(input, visitedSnapshots, nodes));
+        } else if (visitedSnapshots.add(snapshot)) {
+            nodes.add(node);
+            collectNodes(snapshot.rows(), visitedSnapshots, nodes);
+        }
     }
 
     private static @Nullable JoinKey findRepeatedKey(Join join, Repeatability repeatability) {
@@ -93,8 +109,17 @@ final class LookupSnapshots {
                 : null;
     }
 
-    private static Relation replaceLookups(Relation node, List<LookupSnapshots> tables) {
-        Relation result = Relations.mapInputs(node, input -> replaceLookups(input, tables));
+    private static Relation replaceLookups(
+            Relation node, List<LookupSnapshots> tables, IdentityHashMap<Snapshot, Snapshot> replacements) {
+        if (node instanceof Snapshot snapshot) {
+            Snapshot replacement = replacements.get(snapshot);
+            if (replacement == null) {
+                replacement = new Snapshot(replaceLookups(snapshot.rows(), tables, replacements), snapshot.columns());
+                replacements.put(snapshot, replacement);
+            }
+            return replacement;
+        }
+        Relation result = Relations.mapInputs(node, input -> replaceLookups(input, tables, replacements));
         for (LookupSnapshots snapshots : tables) {
             result = result instanceof Join join ? snapshots.replaceLookup(join) : result;
         }

@@ -12,7 +12,13 @@ public final class Optimizer {
 
     public static Relation optimize(
             LogicalQuery query, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        Relation filtered = new PredicatePushdown(columns, estimator).push(query.root(), List.of());
+        return LookupSnapshots.rewrite(applyRewrites(query.root(), columns, estimator, uniqueKeys), query, columns);
+    }
+
+    /** Optimizes {@code root}, except for the rows of its snapshots. */
+    public static Relation applyRewrites(
+            Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+        Relation filtered = new PredicatePushdown(columns, estimator).push(root, List.of());
         Relation ordered = new JoinOrderer(columns, estimator, uniqueKeys).order(filtered);
         Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
         Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
@@ -24,6 +30,6 @@ public final class Optimizer {
         Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
         Relation reversed =
                 estimator.avoidsBroadcasts() ? grouped : new ReversedExistenceJoins(estimator).rewrite(grouped);
-        return LookupSnapshots.rewrite(new PartitionTotals(columns, estimator).rewrite(reversed), query, columns);
+        return new PartitionTotals(columns, estimator).rewrite(reversed);
     }
 }

@@ -78,7 +78,9 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
             return join.withInputs(left, reduce(join.right(), join.left(), keys));
         }
         Relation reduced =
-                dropsUnmatchedRows(join) && keys.size() == 1 ? reduceByStringFilter(left, scan, keys.getFirst()) : null;
+                dropsUnmatchedRows(join) && keys.size() == 1 && scan.table().lookupKey() == null
+                        ? reduceByStringFilter(left, scan, keys.getFirst())
+                        : null;
         if (reduced == null) {
             return join.withInputs(left, scan);
         }

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -290,6 +291,33 @@ class RedisSourceTest {
 
         assertThat(former.runCommands("HGET p:1 age").strip()).isEqualTo("1");
         assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(2L));
+    }
+
+    @Test
+    void thePrimariesOfKeysStayKnownInAnOutage() throws IOException {
+        startCluster(2);
+        String expectedId = servers.get(SlotHash.getSlot("p:1") * 2 / SLOT_COUNT)
+                .runCommands("CLUSTER MYID")
+                .strip();
+        startClusterService(servers.getFirst().getUri());
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        LookupRequest request = new LookupRequest(new Projection("profiles", Type.BIGINT, List.of()), 0, true);
+        try (RedisSource source = new RedisSource(configuration);
+                OperatorHarness harness = new OperatorHarness(1);
+                MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            Batch keys = harness.createBatch(List.of(Type.BIGINT), List.of(List.of(1L)));
+            BooleanSupplier isAnswered = () -> source.fetchRows(request, keys, memory, Duration.ofSeconds(5))
+                    .handle((_, failure) -> failure == null)
+                    .join();
+            waitUntil("a lookup succeeds", isAnswered::getAsBoolean);
+
+            servers.forEach(RedisServer::close);
+
+            assertThat(isAnswered.getAsBoolean()).isFalse();
+            assertThat(isAnswered.getAsBoolean()).as("after reconnecting").isFalse();
+            assertThat(source.isClustered()).isTrue();
+            assertThat(source.findServerIds(request.projection(), keys)).containsExactly(expectedId);
+        }
     }
 
     @Test

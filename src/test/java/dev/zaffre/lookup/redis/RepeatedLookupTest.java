@@ -15,10 +15,13 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs queries whose plans repeat a lookup, while one of the rows keeps changing. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -37,8 +40,11 @@ class RepeatedLookupTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
         DuckDb.writeParquet(directory.resolve("data/sales/0.parquet"), "SELECT range AS id FROM range(20000)");
+        DuckDb.writeParquet(
+                directory.resolve("data/orders/0.parquet"),
+                "SELECT nullif(range, 199999) AS id, range AS position FROM range(200000)");
         server = new RedisServer(directory);
-        server.runCommands("HSET p:2 score 0\nHSET p:3 score -1");
+        server.runCommands("HSET p:2 score 0\nHSET p:3 score -1\nHSET c:7 segment gold\nHSET c:150000 age invalid");
         writer = new ProcessBuilder("redis-cli -p %d -a %s -r -1 -i 0.0005 HINCRBY p:1 score 1"
                         .formatted(server.port, RedisServer.PASSWORD)
                         .split(" "))
@@ -50,14 +56,16 @@ class RepeatedLookupTest {
                 () -> server.runCommands("EXISTS p:1").contains("1"));
         Path file = Files.writeString(directory.resolve("redis.json"), """
                 {"endpoints": ["%s"], "tables": [{"name": "profile", "key_column": "id", "key_prefix": "p:", "row_count": 3,
-                                                  "columns": {"id": "INTEGER", "score": "BIGINT"}}]}
+                                                  "columns": {"id": "INTEGER", "score": "BIGINT"}},
+                                                 {"name": "customer", "key_column": "id", "key_prefix": "c:", "row_count": 600000,
+                                                  "columns": {"id": "BIGINT", "segment": "VARCHAR", "age": "INTEGER"}}]}
                 """.formatted(server.getUri()));
         cluster = TestCluster.start(
                 directory.resolve("data"),
                 directory.resolve("state"),
                 2,
                 List.of(),
-                Map.of("lookup.redis_file", file.toString()));
+                Map.of("lookup.redis_file", file.toString(), "broadcast.max_size", "2MB"));
         client = cluster.createClient();
     }
 
@@ -75,6 +83,9 @@ class RepeatedLookupTest {
                         + " ON a.id = b.id AND a.score IS NOT DISTINCT FROM b.score WHERE a.id IN (0, 1, 2, 3) AND b.id <> 2",
                 "WITH t AS (SELECT * FROM profile WHERE score > -2) SELECT count(*) FROM sales s JOIN t USING (id)"
                         + " WHERE score IN (SELECT score FROM t WHERE id IN (1, 2, 3, 4))",
+                "WITH t AS (SELECT id, max(score) AS score FROM profile GROUP BY id),"
+                        + " u AS (SELECT score, count(*) FROM orders JOIN profile USING (id) GROUP BY 1)"
+                        + " SELECT count(*) FROM u a JOIN u b USING (score), t c, t d WHERE c.id = 1 AND d.id = 1 AND c.score = d.score",
                 "SELECT count(*) FROM sales s WHERE id < 9 AND (SELECT score FROM sales t JOIN profile p USING (id)"
                         + " WHERE t.id = s.id ORDER BY score LIMIT 1) IS NOT NULL",
                 "WITH t AS (SELECT score FROM sales JOIN profile USING (id) ORDER BY id LIMIT 5)"
@@ -82,5 +93,57 @@ class RepeatedLookupTest {
             })
     void everyEvaluationSeesTheSameThreeRows(String sql) throws IOException {
         assertThat(QueryRows.fetchCount(client, sql)).isEqualTo(3);
+    }
+
+    /** The looked-up rows of these queries exceed {@code broadcast.max_size}. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH t AS (SELECT score, count(*) AS n FROM orders JOIN profile USING (id) GROUP BY 1)"
+                        + " SELECT count(*) FROM t a JOIN t b USING (score) WHERE 3 * a.n = (SELECT sum(n) FROM t)",
+                "WITH j AS (SELECT * FROM orders JOIN profile USING (id)), t AS (SELECT score, sum(id::double) AS n FROM j GROUP BY 1)"
+                        + " SELECT count(*) FROM t a WHERE n = (SELECT max(n) FROM t WHERE score = a.score)",
+                "WITH t AS (SELECT position, score FROM orders JOIN profile USING (id) ORDER BY -id LIMIT 5)"
+                        + " SELECT position FROM (SELECT * FROM t LIMIT 1) a JOIN t b USING (position, score)",
+                "WITH p AS (SELECT * FROM profile WHERE id IN (1, 2, 3)), t AS (SELECT score, count(segment) FROM orders"
+                        + " LEFT JOIN customer c USING (id) LEFT JOIN (SELECT * FROM p LIMIT 3) q ON q.id = position GROUP BY 1)"
+                        + " SELECT count(*) FROM t a JOIN t b USING (score) JOIN p USING (score)",
+                "WITH t AS (SELECT segment, count(*) AS n FROM orders LEFT JOIN customer USING (id) GROUP BY 1)"
+                        + " SELECT count(*) FROM t a JOIN t b ON a.n <= b.n"
+            })
+    void aSmallWithQueryOverManyKeysIsEvaluatedOnce(String sql) throws IOException {
+        everyEvaluationSeesTheSameThreeRows(sql);
+    }
+
+    @Test
+    @ExpectedToFail("The looked-up rows of a WITH query that neither aggregates nor limits them must fit one image")
+    void aLargeWithQueryOverManyKeysFinishes() throws IOException {
+        everyEvaluationSeesTheSameThreeRows("WITH t AS (SELECT score FROM orders LEFT JOIN profile USING (id))"
+                + " SELECT count(*) FROM t WHERE score <= (SELECT max(score) FROM t)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1      | JOIN customer USING (id) WHERE segment = 'gold'
+            1      | WHERE id IN (SELECT id FROM customer WHERE segment LIKE '%old%')
+            199998 | WHERE id NOT IN (SELECT id FROM customer WHERE segment = 'gold')
+            """)
+    void aStringFilterAddsNoScanOfTheLookupTable(long expectedCount, String clauses) throws IOException {
+        assertThat(QueryRows.fetchCount(client, "SELECT count(*) FROM orders " + clauses))
+                .isEqualTo(expectedCount);
+    }
+
+    /** A search of all keys would fail on the invalid age of customer 150000. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE position < 3",
+                "WHERE position IN (1, 2, 3, 199999) AND o.id IS NOT NULL",
+                "JOIN sales s ON s.id = o.position WHERE s.id < 3",
+                "JOIN profile p ON p.id = o.id WHERE position < 9"
+            })
+    void notInSearchesNoFurtherKeysUnlessASelectedKeyIsNull(String clauses) throws IOException {
+        everyEvaluationSeesTheSameThreeRows("SELECT count(*) FROM orders o " + clauses
+                + " AND o.id NOT IN (SELECT id FROM customer WHERE age > 150)");
     }
 }
