@@ -1,9 +1,12 @@
 package dev.zaffre.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.io.MoreFiles;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.storage.segment.ByteSource;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
@@ -11,6 +14,7 @@ import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -67,10 +71,7 @@ class DiskFailureTest {
         Path link = Files.createSymbolicLink(root.resolve("link"), tables);
         Files.move(link, tables, StandardCopyOption.REPLACE_EXISTING);
 
-        Polling.waitUntil(
-                "the other workers hold every file",
-                () -> listCopies("worker-1").size() + listCopies("worker-2").size() == 2 * FILE_COUNT);
-        assertThat(isHealthy()).isFalse();
+        waitUntilWorkerIsReplaced();
 
         Files.move(Files.createSymbolicLink(link, moved), tables, StandardCopyOption.ATOMIC_MOVE);
         Polling.waitUntil("worker-0 has returned", this::isHealthy);
@@ -101,6 +102,61 @@ class DiskFailureTest {
                     .close();
         }
         Polling.waitUntil("worker-0 has returned", this::isHealthy);
+    }
+
+    /** After an unmount, the same path is a writable directory on another device. */
+    @Test
+    void filesOfAnUnmountedDiskAreCopiedToOtherWorkers() throws IOException {
+        Path sharedMemory = Path.of("/dev/shm");
+        assumeThat(Files.getAttribute(sharedMemory, "unix:dev")).isNotEqualTo(Files.getAttribute(root, "unix:dev"));
+        Path mountPoint = Files.createTempDirectory(sharedMemory, "zaffre-");
+        try {
+            replaceTablesWithLink("worker-0", mountPoint);
+
+            waitUntilWorkerIsReplaced();
+        } finally {
+            cluster.stopNode("worker-0");
+            MoreFiles.deleteRecursively(mountPoint);
+        }
+    }
+
+    @Test
+    void deletedCopiesAreRestoredWithoutAQuery() throws IOException {
+        List<Path> copies = listCopies("worker-0");
+        assertThat(copies).isNotEmpty();
+        for (Path copy : copies) {
+            Files.delete(copy);
+        }
+
+        Polling.waitUntil(
+                "the copies are restored", () -> listCopies("worker-0").containsAll(copies));
+    }
+
+    @Test
+    void copyThatCannotBeOpenedIsReplacedAndItsWorkerIsHealthy() throws IOException {
+        Path copy = listCopies("worker-0").getFirst();
+        Files.move(Files.createSymbolicLink(root.resolve("link"), copy), copy, StandardCopyOption.ATOMIC_MOVE);
+        assertThatIOException().isThrownBy(() -> ByteSource.readFile(copy, _ -> true));
+
+        Polling.waitUntil("the copy is replaced", () -> Files.isRegularFile(copy) && isHealthy());
+    }
+
+    /** The node may create the directory again before the link exists. */
+    private void replaceTablesWithLink(String nodeId, Path target) throws IOException {
+        Path tables = cluster.getDirectory(nodeId).resolve("tables");
+        Files.move(tables, Files.createTempDirectory(root, "moved-").resolve("tables"));
+        try {
+            Files.createSymbolicLink(tables, target);
+        } catch (FileAlreadyExistsException _) {
+            replaceTablesWithLink(nodeId, target);
+        }
+    }
+
+    private void waitUntilWorkerIsReplaced() {
+        Polling.waitUntil(
+                "the other workers hold every file",
+                () -> listCopies("worker-1").size() + listCopies("worker-2").size() == 2 * FILE_COUNT);
+        assertThat(isHealthy()).isFalse();
     }
 
     private List<Path> listCopies(String workerId) {

@@ -7,17 +7,20 @@ import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that the disk of a worker's table files keeps failing or has stalled, and that it has recovered. Its probe needs
+ * Detects that the disk of a worker's table files keeps failing, has stalled or is unmounted, and that it has recovered. Its probe needs
  * no space, because a full disk still serves its files.
  */
 public final class DiskMonitor implements AutoCloseable {
@@ -36,6 +39,7 @@ public final class DiskMonitor implements AutoCloseable {
 
     private final StorageDirectory directory;
     private final Duration timeout;
+    private final long deviceId;
     private final StallDetector reads;
     private final StallDetector syncs;
 
@@ -44,15 +48,18 @@ public final class DiskMonitor implements AutoCloseable {
             2, Thread.ofPlatform().name("disk-monitor-", 0).daemon().factory());
 
     private final AtomicInteger failedProbeCount = new AtomicInteger();
+    private final AtomicBoolean hasCopyFailed = new AtomicBoolean();
+    private volatile boolean isUnwritable;
     private volatile State state = State.WORKING;
 
     /** Cached, because a report must not wait for the disk. */
     private volatile long availableBytes;
 
     /** A sync may take twice {@code timeout}, because it also waits for the writes of other processes. */
-    public DiskMonitor(StorageDirectory directory, Duration timeout) {
+    public DiskMonitor(StorageDirectory directory, Duration timeout) throws IOException {
         this.directory = directory;
         this.timeout = timeout;
+        deviceId = readDeviceId(directory.getRoot());
         availableBytes = directory.getAvailableBytes();
         reads = new StallDetector(DiskOperations.READS, directory.getRoot(), TICKS_PER_TIMEOUT);
         syncs = new StallDetector(DiskOperations.SYNCS, directory.getRoot(), 2 * TICKS_PER_TIMEOUT);
@@ -75,10 +82,17 @@ public final class DiskMonitor implements AutoCloseable {
         return availableBytes;
     }
 
+    /** Makes the next probe create a file, because free bytes do not show a lack of inodes or an exhausted quota. */
+    void recordCopyFailure() {
+        hasCopyFailed.set(true);
+    }
+
     /** {@code failureListener} runs at each change to another state than WORKING. */
-    void start(Runnable failureListener) {
+    void start(FileStore files, Runnable failureListener) {
+        CopyProbe copies = new CopyProbe(directory, files, PROBES_PER_TIMEOUT);
         Duration tick = Duration.ofMillis(Math.max(1, timeout.toMillis() / TICKS_PER_TIMEOUT));
-        Timers.scheduleRepeatedly(executor, tick.multipliedBy(TICKS_PER_TIMEOUT / PROBES_PER_TIMEOUT), this::probeDisk);
+        Timers.scheduleRepeatedly(
+                executor, tick.multipliedBy(TICKS_PER_TIMEOUT / PROBES_PER_TIMEOUT), () -> probeDisk(copies));
         Timers.scheduleRepeatedly(executor, tick, () -> updateState(failureListener));
     }
 
@@ -95,19 +109,15 @@ public final class DiskMonitor implements AutoCloseable {
         }
     }
 
-    private void probeDisk() {
-        availableBytes = directory.getAvailableBytes();
+    private void probeDisk(CopyProbe copies) {
+        long freeBytes = directory.getAvailableBytes();
+        if (freeBytes > 0 && (hasCopyFailed.getAndSet(false) || isUnwritable)) {
+            isUnwritable = !tryCreateFile();
+        }
+        availableBytes = isUnwritable ? 0 : freeBytes;
         try {
-            for (Path path : DiskOperations.READS.removeFailedPaths(directory.getRoot())) {
-                DiskOperations.READS.trackCall(path, () -> readFirstByte(path));
-            }
-            DiskOperations.SYNCS.trackCall(directory.getRoot(), () -> {
-                directory.syncModificationTime();
-                return true;
-            });
-            failedProbeCount.set(0);
-        } catch (NoSuchFileException _) {
-            // The next write creates the directory again.
+            DiskOperations.SYNCS.trackCall(directory.getRoot(), this::syncDirectory);
+            copies.probeCopies();
             failedProbeCount.set(0);
         } catch (IOException e) {
             if (failedProbeCount.incrementAndGet() == 1 && !executor.isShutdown()) {
@@ -116,12 +126,41 @@ public final class DiskMonitor implements AutoCloseable {
         }
     }
 
-    /** Returns -1 for an empty or missing file, which a replica replaces. */
-    private static int readFirstByte(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            return channel.read(ByteBuffer.allocate(1), 0);
+    /** Returns whether the directory exists. If not, the next write creates it again. */
+    private boolean syncDirectory() throws IOException {
+        try {
+            if (readDeviceId(directory.getRoot()) != deviceId) {
+                throw new IOException("its file system is no longer mounted");
+            }
+            directory.syncModificationTime();
+            return true;
         } catch (NoSuchFileException _) {
-            return -1;
+            return false;
         }
+    }
+
+    private boolean tryCreateFile() {
+        Path path = directory.resolve("probe.tmp");
+        try {
+            return DiskOperations.SYNCS.trackCall(path, () -> {
+                try (FileChannel channel = FileChannel.open(
+                        path,
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE)) {
+                    return channel.write(ByteBuffer.allocate(1)) == 1;
+                }
+            });
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Returns the device of {@code path}, or of its nearest existing ancestor. */
+    private static long readDeviceId(Path path) throws IOException {
+        Path parent = path.getParent();
+        return parent != null && Files.notExists(path)
+                ? readDeviceId(parent)
+                : (long) Files.getAttribute(path, "unix:dev");
     }
 }

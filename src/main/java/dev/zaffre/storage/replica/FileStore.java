@@ -157,6 +157,11 @@ public final class FileStore {
         LOGGER.info("Copied {} from {}", file.name(), source);
     }
 
+    void withdrawFiles(Set<Long> fileIds, IOException cause) {
+        Maps.filterKeys(heldFiles, fileIds::contains).values().forEach(copy -> markAsDamaged(copy, cause));
+        withdrawalListener.run();
+    }
+
     void deleteFile(long fileId) throws IOException {
         heldFiles.remove(fileId);
         damagedFileNames.remove(fileId);
@@ -177,11 +182,15 @@ public final class FileStore {
     }
 
     private void withdrawFile(LocalFile copy, IOException cause) {
+        markAsDamaged(copy, cause);
+        withdrawalListener.run();
+    }
+
+    private void markAsDamaged(LocalFile copy, IOException cause) {
         DataFile file = copy.getFile();
         if (heldFiles.remove(file.id(), copy)) {
             damagedFileNames.put(file.id(), file.name());
             LOGGER.warn("Withdrawing the copy of {}: {}", file.name(), cause.toString());
         }
-        withdrawalListener.run();
     }
 }

@@ -103,7 +103,7 @@ public final class Reconciler {
     @SuppressWarnings("FutureReturnValueIgnored") // The stages cannot fail.
     public void start(Executor executor, Duration roundInterval, Duration verificationTimeout) {
         // That ends the queries and the steps of changes that wait for this disk.
-        disk.start(() -> reporter.closeConnections("the disk of this worker has failed"));
+        disk.start(files, () -> reporter.closeConnections("the disk of this worker has failed"));
         catalog.setUnusableDiskCondition(() -> disk.hasFailed() || disk.getAvailableBytes() == 0);
         verified.completeOnTimeout(false, verificationTimeout.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(this::requestRound);
@@ -303,6 +303,7 @@ public final class Reconciler {
                 files.download(copy.fileId(), transport.connect(source), bytesPerSecond);
                 return Optional.empty();
             } catch (IOException e) {
+                disk.recordCopyFailure();
                 failures.add(source + ": " + Objects.toString(e.getMessage(), e.toString()));
             }
         }

@@ -23,12 +23,13 @@ class DiskMonitorTest {
     @ExpectedToFail(value = "A sync may take twice storage.disk_timeout", withExceptions = AssertionError.class)
     void aFrozenDiskIsDetectedWithinTheDelayThatChangesPermit(@TempDir Path root) throws IOException {
         StorageDirectory directory = new StorageDirectory(root);
+        FileStore files = new FileStore(directory, _ -> {}, () -> {});
         Duration timeout =
                 Configuration.DEFAULTS.get(StorageSettings.DISK_TIMEOUT).dividedBy(TIME_SCALE);
         try (DiskMonitor monitor = new DiskMonitor(directory, timeout)) {
             Duration detectionTime = DiskOperations.SYNCS.trackCall(directory.getRoot(), () -> {
                 Stopwatch stopwatch = Stopwatch.createStarted();
-                monitor.start(() -> {});
+                monitor.start(files, () -> {});
                 Polling.waitUntil("the disk has failed", monitor::hasFailed);
                 return stopwatch.elapsed();
             });

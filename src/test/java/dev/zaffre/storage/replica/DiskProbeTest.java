@@ -1,0 +1,47 @@
+package dev.zaffre.storage.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.testing.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskProbeTest {
+    @TempDir
+    Path root;
+
+    private StorageDirectory directory;
+    private DiskMonitor monitor;
+
+    @BeforeEach
+    void startMonitor() throws IOException {
+        directory = new StorageDirectory(root);
+        FileStore files = new FileStore(directory, _ -> {}, () -> {});
+        monitor = new DiskMonitor(directory, Duration.ofMillis(200));
+        monitor.start(files, () -> {});
+    }
+
+    @AfterEach
+    void stopMonitor() {
+        monitor.close();
+    }
+
+    @Test
+    void diskThatCannotCreateFilesHasNoAvailableBytes() throws IOException {
+        Path conflictingDirectory = Files.createDirectory(directory.resolve("probe.tmp"));
+        assertThat(monitor.getAvailableBytes()).isPositive();
+
+        monitor.recordCopyFailure();
+
+        Polling.waitUntil("no bytes are available", () -> monitor.getAvailableBytes() == 0);
+        Files.delete(conflictingDirectory);
+        Polling.waitUntil("bytes are available", () -> monitor.getAvailableBytes() > 0);
+    }
+}
