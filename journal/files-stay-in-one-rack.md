@@ -9,7 +9,6 @@ other rack lost the table.
 connected, and moves their later copies by an ordinary placement change. Refusing changes during the outage was rejected,
 because surviving it is the purpose of racks.
 
-**Cost.** In a cluster with racks, one pass over all manifest entries in each interval; not measured. Like those of
-`add-worker`, the copies are not limited by `storage.repair_rate`.
+**Cost.** In a cluster with racks, one pass over all manifest entries in each interval; not measured.
 
 **Test.** `CommitSafetyTest.aFileThatWasStoredInOneRackGetsASecondRackOnceItIsConnected`.

@@ -9,6 +9,6 @@
 **Fix.** Each repair takes at most half of a worker's available space and commits it. Files that fit on no neighbor stay in one
 rack.
 
-**Cost.** A nearly full rack takes several intervals. The copies are still not limited by `storage.repair_rate`.
+**Cost.** A nearly full rack takes several intervals.
 
 **Tests.** `CommitSafetyTest.aSecondRackIsSentOnlyTheFilesThatItHasSpaceFor`.

@@ -40,6 +40,9 @@ import java.util.function.UnaryOperator;
 final class PlacementWriter {
     private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
 
+    /** A rack repair assigns no further file to a worker beyond this, so that its rate-limited copies are committed in batches. */
+    private static final long RACK_REPAIR_BATCH_BYTES = 1 << 30;
+
     /** Is given the files in table order. */
     private interface Placement {
         List<String> selectWorkers(Manifest.Entry entry);
@@ -68,7 +71,7 @@ final class PlacementWriter {
 
     /** See {@link WorkerAdministration#ADD_WORKER}. A file without a live copy keeps its workers. */
     WorkerShare addWorker(String workerId, CatalogChange change) throws IOException {
-        reassignFiles(change, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), ring -> {
+        reassignFiles(change, false, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), ring -> {
             if (!ring.containsWorker(workerId)) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_REQUEST,
@@ -107,11 +110,12 @@ final class PlacementWriter {
 
     /** Gives a second rack to the files that were stored while only one was connected. Their first copies stay. */
     void spreadOverRacks(CatalogChange change) throws IOException {
-        reassignFiles(change, UnaryOperator.identity(), this::createRackRepair);
+        reassignFiles(change, true, UnaryOperator.identity(), this::createRackRepair);
     }
 
     /** One repair takes at most half of a worker's available space, because one failed copy discards all others. */
     private Placement createRackRepair(CopySets ring) {
+        Map<String, Long> batchBytesByWorkerId = new HashMap<>();
         Map<String, Long> remainingBytesByWorkerId = new HashMap<>();
         holdings.listWorkers()
                 .forEach(worker -> remainingBytesByWorkerId.put(
@@ -129,7 +133,10 @@ final class PlacementWriter {
                 List<String> targetIds = workerIds.stream()
                         .filter(id -> !assignedIds.contains(id))
                         .toList();
-                if (targetIds.stream().allMatch(id -> remainingBytesByWorkerId.getOrDefault(id, 0L) >= copyBytes)) {
+                if (targetIds.stream()
+                        .allMatch(id -> remainingBytesByWorkerId.getOrDefault(id, 0L) >= copyBytes
+                                && batchBytesByWorkerId.getOrDefault(id, 0L) < RACK_REPAIR_BATCH_BYTES)) {
+                    targetIds.forEach(id -> batchBytesByWorkerId.merge(id, copyBytes, Long::sum));
                     targetIds.forEach(id -> remainingBytesByWorkerId.merge(id, -copyBytes, Long::sum));
                     return workerIds;
                 }
@@ -184,6 +191,7 @@ final class PlacementWriter {
                 change.readLatestTables().getState().drainedWorkerIds().contains(workerId);
         reassignFiles(
                 change,
+                false,
                 drainedIds -> Sets.union(drainedIds, Set.of(workerId)),
                 ring -> createEvacuation(workerId, isDrained, ring));
     }
@@ -221,6 +229,7 @@ final class PlacementWriter {
     /** Moves the files as a placement on the eligible workers says, and publishes any change. */
     private void reassignFiles(
             CatalogChange change,
+            boolean isRateLimited,
             UnaryOperator<Set<String>> updateDrainedIds,
             Function<CopySets, Placement> createPlacement)
             throws IOException {
@@ -236,7 +245,8 @@ final class PlacementWriter {
                                     base,
                                     createPlacement.apply(Holdings.createRing(targets)),
                                     targets,
-                                    completedCopies)));
+                                    completedCopies,
+                                    isRateLimited)));
             boolean isUnchanged =
                     manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
             if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {
@@ -283,7 +293,11 @@ final class PlacementWriter {
 
     /** Returns the manifests that change. It skips {@code completedCopies}, so that a repetition can finish between two appends. */
     private Collection<Manifest> copyMovedFiles(
-            TableSet tables, Placement placement, List<Worker> workers, Set<Copy> completedCopies) {
+            TableSet tables,
+            Placement placement,
+            List<Worker> workers,
+            Set<Copy> completedCopies,
+            boolean isRateLimited) {
         List<Manifest> changedManifests = new ArrayList<>();
         List<Manifest.Entry> copies = new ArrayList<>();
         for (Manifest manifest : tables.listManifests()) {
@@ -314,7 +328,7 @@ final class PlacementWriter {
                         .map(Worker::connection)
                         .toList());
         copies.removeIf(entry -> completedCopies.contains(describeCopy.apply(entry)));
-        workerCalls.copyFiles(copies, workers, holdings::listSources);
+        workerCalls.copyFiles(copies, workers, holdings::listSources, isRateLimited);
         copies.forEach(entry -> completedCopies.add(describeCopy.apply(entry)));
         return changedManifests;
     }

@@ -19,6 +19,7 @@ import dev.zaffre.transport.Response;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -152,6 +153,23 @@ class CommitSafetyTest {
                 "each rack has one copy",
                 () -> countCopies("worker-2") == 1 && countCopies("worker-0", "worker-1") == 1);
         assertThat(cluster.readTable("t")).hasToString("[[1]]");
+    }
+
+    @Test
+    void theCopiesToASecondRackAreLimitedByTheRepairRate() throws IOException {
+        cluster.setSetting("node.rack", "a");
+        cluster.startNodes(2);
+        addTable("t", writeSource(1, 2));
+        Duration minimumDuration = Duration.ofSeconds(3);
+        long fileSize = Files.size(cluster.listFiles("worker-0", ".parquet").getFirst());
+        cluster.setSetting("node.rack", "b");
+        cluster.setSetting("storage.repair_rate", fileSize / minimumDuration.toSeconds() + "B");
+        long startNanos = System.nanoTime();
+
+        cluster.startWorker("worker-2");
+
+        waitUntil("the second rack has a copy", () -> countCopies("worker-2") == 1);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(minimumDuration);
     }
 
     @Test

@@ -135,7 +135,10 @@ public final class Reconciler {
     }
 
     /** Blocks until the files are stored durably, and the coordinators that respond know it. */
-    public void copyFiles(List<FileCopy> copies) throws IOException {
+    public void copyFiles(List<FileCopy> copies, boolean isRateLimited) throws IOException {
+        long bytesPerSecond = isRateLimited
+                ? Math.ceilDiv(repairRate, Math.clamp(copies.size(), 1, CONCURRENT_COPY_COUNT))
+                : UNLIMITED_RATE;
         // The fewer the files, the less it costs the coordinator to choose another worker.
         long deadlineNanos = System.nanoTime()
                 + FileTransfer.TIMEOUT
@@ -149,7 +152,7 @@ public final class Reconciler {
                     .map(copy -> CompletableFuture.runAsync(
                             () -> {
                                 if (firstFailure.get() == null) {
-                                    copyWithRetries(copy, deadlineNanos)
+                                    copyWithRetries(copy, deadlineNanos, bytesPerSecond)
                                             .ifPresent(e -> firstFailure.compareAndSet(null, e));
                                 }
                             },
@@ -281,13 +284,13 @@ public final class Reconciler {
     }
 
     /** No later round repeats a copy of a table change, and one slow source among many must not fail the change. */
-    private Optional<IOException> copyWithRetries(FileCopy copy, long deadlineNanos) {
-        Optional<IOException> failure = tryCopyFile(copy, UNLIMITED_RATE);
+    private Optional<IOException> copyWithRetries(FileCopy copy, long deadlineNanos, long bytesPerSecond) {
+        Optional<IOException> failure = tryCopyFile(copy, bytesPerSecond);
         for (int retry = 0;
                 retry < COPY_RETRY_COUNT && failure.isPresent() && System.nanoTime() - deadlineNanos < 0;
                 retry++) {
             LockSupport.parkNanos(COPY_RETRY_DELAY.toNanos());
-            failure = tryCopyFile(copy, UNLIMITED_RATE);
+            failure = tryCopyFile(copy, bytesPerSecond);
         }
         return failure;
     }
