@@ -5,10 +5,33 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /** Directories whose files are of no use once their process has ended. */
 public final class ScratchDirectories {
+    private static final Map<Path, BooleanSupplier> STALL_CONDITIONS = new ConcurrentHashMap<>();
+
     private ScratchDirectories() {}
+
+    /** {@code isStalled} tells whether writes below {@code nodeDirectory} would block. */
+    public static void addStallCondition(Path nodeDirectory, BooleanSupplier isStalled) {
+        STALL_CONDITIONS.put(nodeDirectory, isStalled);
+    }
+
+    public static void removeStallCondition(Path nodeDirectory) {
+        STALL_CONDITIONS.remove(nodeDirectory);
+    }
+
+    /** Throws if a write to {@code directory} is known to block. */
+    public static void requireResponsiveDisk(Path directory) throws IOException {
+        if (STALL_CONDITIONS.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().getAsBoolean()
+                        && directory.toAbsolutePath().startsWith(entry.getKey()))) {
+            throw new IOException("the disk has stalled");
+        }
+    }
 
     /** Creates {@code directory} again if it was deleted, as to free disk space, and returns it. */
     public static Path restoreDirectory(Path directory) {

@@ -68,7 +68,7 @@ public final class Coordinator implements Node {
         host = new TaskHost(options, transport, rootPool, threadCount, metrics);
         storage = new CoordinatorStorage(options, transport, minimumWorkerCount);
         storage.registerMetrics(metrics);
-        membership = new Membership(transport, configuration, metrics, storage::isDrained);
+        membership = new Membership(transport, configuration, metrics, storage::isDrained, storage::hasDiskFailed);
         storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
         DistributedEngine engine =

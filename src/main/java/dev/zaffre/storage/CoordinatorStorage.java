@@ -116,6 +116,10 @@ public final class CoordinatorStorage implements AutoCloseable {
         return pins.getCurrent().getState().drainedWorkerIds().contains(workerId);
     }
 
+    public boolean hasDiskFailed(String workerId) {
+        return holdings.hasDiskFailed(workerId);
+    }
+
     public void registerMetrics(Metrics metrics) {
         catalog.getNode().registerMetrics(metrics);
         metrics.registerGauge(

@@ -17,6 +17,8 @@ import dev.zaffre.storage.replica.FileStore;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.Holdings.Worker;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.codec.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +83,7 @@ final class ShardImport implements FileImport {
                 SourceTable.open(request.tableName(), nodeDirectory.resolve(request.directory()), request.options());
         try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
             SourceTable converted = source.convert(staging);
+            requireEntriesWithinLimit(converted, request.directory());
             // The coordinator requests the sample when it knows the size of the table.
             Shard shard = new Shard(
                     converted.createManifest(Integer.MAX_VALUE), source.getFileIds(), source.getEarlierFileIds());
@@ -89,6 +92,25 @@ final class ShardImport implements FileImport {
                 Files.delete(file.path());
             }
             return shard;
+        }
+    }
+
+    /** Measures one entry at a time, because all of them may exceed the heap. */
+    private static void requireEntriesWithinLimit(SourceTable table, String directory) {
+        List<Column> columns = table.getColumns();
+        long remainingBytes = Transport.MAX_HEADER_BYTE_COUNT;
+        for (int index = 0; index < table.getFiles().size(); index++) {
+            remainingBytes -=
+                    RecordCodec.measureValue(table.getFiles().get(index).createEntry(columns, 0), remainingBytes);
+            if (remainingBytes < 0) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "The statistics of the " + table.getFiles().size() + " files with " + columns.size()
+                                + " columns in " + directory
+                                + " exceed the limit of " + Transport.MAX_HEADER_BYTE_COUNT
+                                + " bytes for one worker. Import fewer than "
+                                + index + " files at a time, or omit --on-workers");
+            }
         }
     }
 

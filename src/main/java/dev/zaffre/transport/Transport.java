@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * #start} to accept connections. See {@link Connection} for ordering and payload ownership.
  */
 public final class Transport implements AutoCloseable {
+    public static final int MAX_HEADER_BYTE_COUNT = Message.MAX_HEADER_BYTE_COUNT;
+
     /** Covers three lost SYN packets, which the kernel repeats after 1, 3 and 7 s. */
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 

@@ -11,6 +11,9 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.parquet.ParquetFile;
 import dev.zaffre.testing.DuckDb;
@@ -64,6 +67,24 @@ class WideTableTest {
                                 directory.toString()),
                         Map.of())
                 .assertSuccess();
+    }
+
+    /** The statistics of each file include the names of its columns, which take 1 MB. */
+    @Test
+    void refusesWorkerImportWhoseStatisticsExceedMessageLimit() throws IOException {
+        Path source = directory.resolve("source");
+        DuckDb.writeParquet(source.resolve("0.parquet"), selectColumns("1").replace("column_", "c".repeat(10_000)));
+        for (int index = 1; index < 70; index++) {
+            Files.createLink(source.resolve(index + ".parquet"), source.resolve("0.parquet"));
+        }
+        TableChange change = new TableChange(Action.ADD, "wide", new Source(source.toString(), true, 1));
+
+        try (StorageCluster cluster = new StorageCluster(directory)) {
+            cluster.startNodes(1);
+
+            assertThatThrownBy(() -> cluster.changeTable(StorageCluster.WRITER, change))
+                    .hasMessageContaining("The statistics of the 70 files with 100 columns");
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.io.MoreFiles;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.DiskOperations;
 import dev.zaffre.storage.segment.ByteSource;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DiskFailureTest {
@@ -139,6 +141,25 @@ class DiskFailureTest {
         assertThatIOException().isThrownBy(() -> ByteSource.readFile(copy, _ -> true));
 
         Polling.waitUntil("the copy is replaced", () -> Files.isRegularFile(copy) && isHealthy());
+    }
+
+    @Test
+    @ExpectedToFail(value = "The disk of a coordinator is not monitored", withExceptions = AssertionError.class)
+    void coordinatorWithAStalledDiskIsUnhealthy() throws IOException {
+        Path coordinatorTables = cluster.getDirectory(TestCluster.COORDINATOR).resolve("tables");
+        Path workerTables = cluster.getDirectory("worker-0").resolve("tables");
+
+        // The worker's later stall shows when storage.disk_timeout has passed.
+        boolean isCoordinatorHealthy = DiskOperations.READS.trackCall(coordinatorTables, () -> {
+            DiskOperations.READS.trackCall(workerTables, () -> {
+                Polling.waitUntil("worker-0 has failed", () -> !isHealthy());
+                return true;
+            });
+            Polling.waitUntil("worker-0 has returned", this::isHealthy);
+            return cluster.isHealthy(TestCluster.COORDINATOR);
+        });
+
+        assertThat(isCoordinatorHealthy).isFalse();
     }
 
     /** The node may create the directory again before the link exists. */

@@ -270,6 +270,7 @@ public final class SectionFile implements AutoCloseable {
     }
 
     private static Path createPath(Path directory) throws IOException {
+        ScratchDirectories.requireResponsiveDisk(directory);
         return Files.createTempFile(ScratchDirectories.restoreDirectory(directory), "section-", "");
     }
 }

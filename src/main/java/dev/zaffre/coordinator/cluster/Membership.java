@@ -42,12 +42,19 @@ public final class Membership {
     private final List<Consumer<WorkerSession>> lossListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong version = new AtomicLong();
     private final Predicate<String> isDrained;
+    private final Predicate<String> hasDiskFailed;
     private final Duration interval;
     private final Duration suspicionTimeout;
     private final Duration leaseTimeout;
 
-    /** {@code isDrained} tells by its id whether a worker is to get no new work. */
-    public Membership(Transport transport, Configuration configuration, Metrics metrics, Predicate<String> isDrained) {
+    /** {@code isDrained} and {@code hasDiskFailed} tell by its id whether a worker is to get no new work. */
+    public Membership(
+            Transport transport,
+            Configuration configuration,
+            Metrics metrics,
+            Predicate<String> isDrained,
+            Predicate<String> hasDiskFailed) {
+        this.hasDiskFailed = hasDiskFailed;
         this.isDrained = isDrained;
         interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
         suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
@@ -102,7 +109,7 @@ public final class Membership {
     }
 
     private Empty addWorker(Connection connection, Join join) {
-        WorkerSession session = new WorkerSession(connection, join, isDrained);
+        WorkerSession session = new WorkerSession(connection, join, isDrained, hasDiskFailed);
         WorkerSession previous = sessionsById.get(session.getId());
         if (previous != null
                 && previous.isResponsive()

@@ -28,6 +28,7 @@ public final class WorkerSession {
     private final Connection connection;
     private final Join join;
     private final Predicate<String> isDrained;
+    private final Predicate<String> hasDiskFailed;
     private final long joinedNanos = System.nanoTime();
     /** The workers that this one cannot exchange rows with. */
     private final Set<WorkerSession> brokenLinks = ConcurrentHashMap.newKeySet();
@@ -39,7 +40,9 @@ public final class WorkerSession {
     private volatile boolean warmingUp;
     private volatile Heartbeat heartbeat = Heartbeat.IDLE;
 
-    public WorkerSession(Connection connection, Join join, Predicate<String> isDrained) {
+    public WorkerSession(
+            Connection connection, Join join, Predicate<String> isDrained, Predicate<String> hasDiskFailed) {
+        this.hasDiskFailed = hasDiskFailed;
         this.isDrained = isDrained;
         this.connection = connection;
         this.join = join;
@@ -170,7 +173,7 @@ public final class WorkerSession {
     }
 
     private WorkerSummary.State getState() {
-        if (!isResponsive()) {
+        if (!isResponsive() || hasDiskFailed.test(getId())) {
             return WorkerSummary.State.SUSPECT;
         }
         if (heartbeat.stopping()) {

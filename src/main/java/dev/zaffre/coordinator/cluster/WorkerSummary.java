@@ -6,7 +6,7 @@ public record WorkerSummary(
     /** Only an ACTIVE worker gets work that another could do. */
     public enum State {
         ACTIVE,
-        /** Unresponsive, or unreachable for other workers. */
+        /** Unresponsive, unreachable for other workers, or with a failed disk. */
         SUSPECT,
         DRAINED,
         /** Finishing its tasks after SIGTERM. */

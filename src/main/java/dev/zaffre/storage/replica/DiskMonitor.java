@@ -1,6 +1,7 @@
 package dev.zaffre.storage.replica;
 
 import dev.zaffre.common.DiskOperations;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.Timers;
 import dev.zaffre.storage.manifest.IoErrors;
 import dev.zaffre.storage.manifest.StorageDirectory;
@@ -50,6 +51,7 @@ public final class DiskMonitor implements AutoCloseable {
     private final AtomicInteger failedProbeCount = new AtomicInteger();
     private final AtomicBoolean hasCopyFailed = new AtomicBoolean();
     private volatile boolean isUnwritable;
+    private volatile boolean isSyncStalled;
     private volatile State state = State.WORKING;
 
     /** Cached, because a report must not wait for the disk. */
@@ -72,6 +74,7 @@ public final class DiskMonitor implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+        ScratchDirectories.removeStallCondition(getNodeDirectory());
     }
 
     State getState() {
@@ -89,6 +92,7 @@ public final class DiskMonitor implements AutoCloseable {
 
     /** {@code failureListener} runs at each change to another state than WORKING. */
     void start(FileStore files, Runnable failureListener) {
+        ScratchDirectories.addStallCondition(getNodeDirectory(), () -> isSyncStalled);
         CopyProbe copies = new CopyProbe(directory, files, PROBES_PER_TIMEOUT);
         Duration tick = Duration.ofMillis(Math.max(1, timeout.toMillis() / TICKS_PER_TIMEOUT));
         Timers.scheduleRepeatedly(
@@ -96,10 +100,14 @@ public final class DiskMonitor implements AutoCloseable {
         Timers.scheduleRepeatedly(executor, tick, () -> updateState(failureListener));
     }
 
+    private Path getNodeDirectory() {
+        return directory.getRoot().resolveSibling("");
+    }
+
     private void updateState(Runnable failureListener) {
         State previous = state;
-        State probedState =
-                syncs.detectStall() || failedProbeCount.get() > PROBES_PER_TIMEOUT ? State.FAILED : State.WORKING;
+        isSyncStalled = syncs.detectStall();
+        State probedState = isSyncStalled || failedProbeCount.get() > PROBES_PER_TIMEOUT ? State.FAILED : State.WORKING;
         state = reads.detectStall() ? State.READS_STALLED : probedState;
         if (state != previous) {
             LOGGER.warn("The state of the disk of {} has changed from {} to {}", directory, previous, state);

@@ -55,6 +55,7 @@ public final class Holdings {
     /** Two connections have the same worker id while a restarted worker replaces its earlier process. */
     private final Map<Connection, Set<Long>> fileIdsByConnection = new ConcurrentHashMap<>();
 
+    private final Set<String> failedDiskWorkerIds = ConcurrentHashMap.newKeySet();
     private final AtomicLong changeCount = new AtomicLong();
     private final LongPredicate isReferenced;
     private volatile Supplier<Set<String>> unresponsiveWorkerIds = Set::of;
@@ -115,6 +116,11 @@ public final class Holdings {
         return unresponsiveWorkerIds.get();
     }
 
+    /** Returns what the worker has last reported. It takes no lock. */
+    public boolean hasDiskFailed(String workerId) {
+        return failedDiskWorkerIds.contains(workerId);
+    }
+
     public void setFailureDetector(Supplier<Set<String>> detector) {
         unresponsiveWorkerIds = detector;
     }
@@ -167,6 +173,11 @@ public final class Holdings {
 
     private synchronized void putWorker(Worker worker) {
         Report report = worker.report();
+        if (report.hasDiskFailed()) {
+            failedDiskWorkerIds.add(worker.id());
+        } else {
+            failedDiskWorkerIds.remove(worker.id());
+        }
         report.removedFileIds().forEach(worker.heldFileIds()::remove);
         worker.heldFileIds().addAll(report.addedFileIds());
         Worker previous = workers.put(worker.id(), worker);

@@ -18,18 +18,28 @@ import org.junit.jupiter.api.Test;
 class WorkerSessionTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    private final List<String> failedDiskWorkerIds = new CopyOnWriteArrayList<>();
     private final List<Transport> transports =
             Stream.of("a", "b", "c").map(TestNodes::startTransport).toList();
     private final List<WorkerSession> workers = transports.stream()
             .map(transport -> new WorkerSession(
                     transport.connect(transport.getAddress()),
                     new Join(transport.getAddress(), 1, 1 << 30, false),
-                    _ -> false))
+                    _ -> false,
+                    failedDiskWorkerIds::contains))
             .toList();
 
     @AfterEach
     void closeTransports() {
         transports.forEach(Transport::close);
+    }
+
+    @Test
+    void aWorkerWithAFailedDiskIsAvoidedButNotLost() {
+        failedDiskWorkerIds.add("a");
+
+        assertThat(Membership.preferHealthy(workers)).containsExactly(workers.get(1), workers.get(2));
+        assertThat(workers.getFirst().isResponsive()).isTrue();
     }
 
     @Test

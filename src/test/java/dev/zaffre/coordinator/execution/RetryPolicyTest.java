@@ -154,6 +154,6 @@ class RetryPolicyTest {
 
     static WorkerSession createSession(Transport transport) {
         Join join = new Join(transport.getAddress(), 1, 1 << 30, false);
-        return new WorkerSession(transport.connect(transport.getAddress()), join, _ -> false);
+        return new WorkerSession(transport.connect(transport.getAddress()), join, _ -> false, _ -> false);
     }
 }

@@ -1,7 +1,10 @@
 package dev.zaffre.storage.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.zaffre.broadcast.cache.SectionFile;
+import dev.zaffre.common.DiskOperations;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.testing.Polling;
 import java.io.IOException;
@@ -31,6 +34,22 @@ class DiskProbeTest {
     @AfterEach
     void stopMonitor() {
         monitor.close();
+    }
+
+    @Test
+    void imageWriteIsRefusedWhileASyncIsStalled() throws IOException {
+        Path stalledPath = directory.resolve("stalled");
+        Throwable failure = DiskOperations.SYNCS.trackCall(stalledPath, () -> {
+            // This age keeps the call stalled while the syncs of the probe complete.
+            for (int index = 0; index < 1000; index++) {
+                var _ = DiskOperations.SYNCS.countTick(stalledPath);
+            }
+            Polling.waitUntil("the disk has failed", monitor::hasFailed);
+            return catchThrowable(
+                    () -> SectionFile.write(root.resolve("images"), 8, _ -> 8).close());
+        });
+
+        assertThat(failure).hasMessageContaining("the disk has stalled");
     }
 
     @Test
