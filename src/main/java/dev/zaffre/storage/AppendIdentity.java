@@ -12,6 +12,7 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.manifest.NamedRequest;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -96,7 +97,8 @@ final class AppendIdentity {
     /** A repeat with an explicit id succeeds after its files were removed. */
     private boolean mayHaveContent(ManifestIndex table, String contentId) {
         try {
-            return contentIds.get().contains(contentId) || computeOverlap(table) == Overlap.ALL;
+            return contentIds.get().contains(contentId)
+                    || EnumSet.of(Overlap.ALL, Overlap.DELETED).contains(computeOverlap(table));
         } catch (ZaffreException e) {
             if (SourceDirectory.isAbsentSourceError(e)) {
                 return true;
@@ -112,7 +114,7 @@ final class AppendIdentity {
         // With a predicate, a new file makes the request a correction, but a missing one may also be that of a drained
         // worker.
         Overlap overlap = computeOverlap(table);
-        if (overlap == (request.predicate() == null ? Overlap.PARTIAL : Overlap.ALL)) {
+        if (overlap == Overlap.DELETED || overlap == (request.predicate() == null ? Overlap.PARTIAL : Overlap.ALL)) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
                     ("Files of %s were already appended to %s, as part of another set of files; no table was changed."
@@ -126,7 +128,9 @@ final class AppendIdentity {
     private enum Overlap {
         NONE,
         PARTIAL,
-        ALL
+        ALL,
+        /** All, but none has rows: either a reload, or a repeat without the files of a drained worker. */
+        DELETED
     }
 
     private Overlap computeOverlap(ManifestIndex table) {
@@ -145,7 +149,12 @@ final class AppendIdentity {
         if (storedCount == 0) {
             return Overlap.NONE;
         }
-        return storedCount == fields.size() ? Overlap.ALL : Overlap.PARTIAL;
+        if (storedCount < fields.size()) {
+            return Overlap.PARTIAL;
+        }
+        return table.streamRequestIds("").anyMatch(tag -> fields.contains(getField(tag, FILE_FIELD)))
+                ? Overlap.ALL
+                : Overlap.DELETED;
     }
 
     private String computeFileField(List<String> sourceIds) {

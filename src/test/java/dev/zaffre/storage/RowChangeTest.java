@@ -175,7 +175,7 @@ class RowChangeTest {
         cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerAdministration.WorkerChange("worker-2"));
         cluster.stopNode("worker-2");
 
-        assertThat(append(plain, null, null)).isEqualTo(REPEAT);
+        assertThatThrownBy(() -> append(plain, null, null)).hasMessageContaining("--request-id");
         assertThatThrownBy(() -> append(replacing, "id >= 700", null)).hasMessageContaining("already appended");
         delete("id = 602");
         assertThat(append(plain, null, null)).isEqualTo(new RowCounts(2, 0, false));
