@@ -11,3 +11,149 @@ the decision; `docs/` describes the product. Most figures here come from a heavi
 | Joins | [Broadcast images](broadcast.md), [their distribution](broadcast-distribution.md), [dimension changes](dimension-changes.md), [join index](join-index.md), [partitioned joins](partitioned-joins.md), [lookups](lookups.md), [their cache and version check](packed-lookup-cache.md), [lookups at scale and Redis](lookup-scale.md) |
 | Data movement | [Large clusters](large-clusters.md), [1,000 machines](thousand-machines.md), [100 machines under faults](hundred-machines.md), [storage](storage.md), [the stored form](segments.md), [table metadata at scale](table-metadata.md), [appends and compaction](appends.md), [racks](racks.md), [transport](transport.md), [rolling upgrades](rolling-upgrades.md), [frame encoding](frame-encoding.md), [tokens and TLS](security.md), [spool](spool.md), [Flight SQL](flight-sql.md), [PostgreSQL protocol](postgres-protocol.md) |
 | Failures | [Catalog on Raft](catalog.md), [Resuming and failure detection](resuming.md), [hedging](hedging.md), [draining](draining.md), [monitoring and shutdown](monitoring.md), [known faults](known-faults.md), [promise audit](promise-audit.md), [audit figures of the first release](first-release-audit.md), [soak](soak.md), [code review](code-review.md), [fuzzing](fuzzing.md), [library assumptions](library-assumptions.md) |
+
+## Bugs
+
+One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
+
+- [A REAL matched decimal array elements that it does not equal](real-compared-with-array.md)
+- [A cached string chunk failed a repeated query](cached-strings-failed-repeated-query.md)
+- [A cancelled search kept its thread](kernel-cancellation.md)
+- [A cancelled statement kept its planning thread](cancelled-statement-kept-planner.md)
+- [A case-insensitive regular expression never ended](regex-case-folding-hang.md)
+- [A change committed files that no worker had](commit-without-live-copies.md)
+- [A change ignored a worker that no commit had recorded](first-change-ignores-absent-worker.md)
+- [A cold cluster admitted queries that then timed out](cold-cluster-admitted-too-much.md)
+- [A command waited a day for a silent coordinator](silent-coordinator-blocks-command.md)
+- [A damaged copy stayed in service after a repair had failed on it](damaged-repair-source.md)
+- [A deleted `images/` failed joins until a restart](deleted-scratch-directory.md)
+- [A dimension that returned to an earlier version had no images](dimension-rollback-had-no-images.md)
+- [A drain never committed while appends continued](drain-starved-by-appends.md)
+- [A drain succeeded for a stopped worker with a file's last copy](drain-ignores-stopped-substitute.md)
+- [A failed allocation silenced a connection](failed-allocation-silenced-link.md)
+- [A failed export emptied the earlier file](failed-export-emptied-the-earlier-file.md)
+- [A failed optional spill dropped an idle export](failed-optional-spill.md)
+- [A former Redis Cluster primary returned superseded rows](redis-cluster-superseded-rows.md)
+- [A full worker in the other rack blocked a repair](full-rack-blocked-repair.md)
+- [A join to a looked-up column was planned as a cross join](cross-join-before-lookup.md)
+- [A join with long strings exceeded memory](join-with-long-strings-exceeded-memory.md)
+- [A large file index stopped an upgraded worker](large-index-blocks-upgrade.md)
+- [A local cluster ignored `--replicas`, forgot drains and left nodes running](local-cluster-lost-its-state.md)
+- [A locale that was not installed changed text](uninstalled-locale-changed-text.md)
+- [A lookup table hid a confirmed table](stored-table-hidden-by-lookup-table.md)
+- [A nearly full worker blocked the repair and the drain of another](full-worker-blocks-repair.md)
+- [A node with a failed or full disk kept its files and its vote](failed-disk-stays-healthy.md)
+- [A node's warm-up blocked table changes](warm-up-blocked-changes.md)
+- [A partitioned join after a top-N lost its order](top-n-order-after-partitioned-join.md)
+- [A pause within a raised lease timeout failed a query](pause-within-raised-lease-timeout.md)
+- [A paused coordinator blocked a TLS client for three minutes](client-tls-handshake-timeout.md)
+- [A pivot exhausted the heap of every worker](operator-heap.md)
+- [A prepared statement outlived its table](prepared-statement-after-table-change.md)
+- [A random sample inside a correlated subquery was refused or drawn again](random-sample-in-correlated-subquery.md)
+- [A reclaimed image page gave a wrong answer](reclaimed-image-page.md)
+- [A recovery lost confirmed changes](recovery-lost-confirmed-changes.md)
+- [A repeated `cluster start` undid table commands](cluster-start-undid-table-commands.md)
+- [A repeated append changed rows after a delete and a drain](repeated-append-after-delete-and-drain.md)
+- [A repeated append was stored twice after a new column or a drain](repeated-append-stored-twice.md)
+- [A replacement during a restart lowered the replica count](absent-worker-lowers-replica-count.md)
+- [A restarted node found its port taken](ephemeral-port-collision.md)
+- [A restarted node lacked the secret, and `cluster.json` became readable](restarted-node-lacked-the-secret.md)
+- [A restarted worker did not wait for a disconnected coordinator](restarted-worker-deleted-needed-files.md)
+- [A resumed export lost rows](resumed-export-lost-rows.md)
+- [A reused request id restored deleted rows, or skipped new files](reused-request-id.md)
+- [A rolling upgrade stored rows twice](mixed-release-changes.md)
+- [A second cluster was founded by accident](second-cluster-founded-by-accident.md)
+- [A short regular expression exhausted the heap](regex-size.md)
+- [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
+- [A string filter made a lookup join UNSUPPORTED](string-filter-scanned-lookup-table.md)
+- [A substitute with the last copy was drained](drain-ignored-hung-substitute.md)
+- [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
+- [A truncated page looked complete](truncated-http-pages.md)
+- [A wide import exceeded `node.memory`](wide-import-exceeded-node-memory.md)
+- [A worker that was added to a backup replaced the running catalog](added-voter-of-a-copy-replaced-catalog.md)
+- [A worker that was cut off from its peers delayed deletes and failed queries](worker-cut-off-from-peers.md)
+- [A worker without free inodes blocked a repair](worker-without-inodes-blocks-repair.md)
+- [Admitted queries failed because others spilled](spills-failed-admitted-queries.md)
+- [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)
+- [An import of many wide files ended its worker](many-wide-files-end-worker.md)
+- [An import omitted the extra file of an absent worker](absent-worker-extra-file-omitted.md)
+- [An import that filled the disks disabled the catalog](full-disks-disable-catalog.md)
+- [An inferred PostgreSQL parameter became a DOUBLE](inferred-parameter-became-double.md)
+- [Bound values changed on their way to the planner](bound-values-changed.md)
+- [Checks that had become weaker](relaxed-checks.md)
+- [Constant group keys, and `count(DISTINCT t.*)`](group-key-and-distinct-row-answers.md)
+- [Documented wrong values of Flight JDBC and CSV](ambiguous-client-values.md)
+- [Each subquery took a thread](thread-for-each-subquery.md)
+- [Eight small faults of the protocols and the shell](protocol-and-shell-cases.md)
+- [Errors of deleted queries exhausted the heap](deleted-query-errors-exhausted-heap.md)
+- [Evaluations of one relation disagreed](repeated-evaluation.md)
+- [File indexes exhausted the heap](file-indexes-exhausted-heap.md)
+- [Files that were written during a rack's outage stayed in one rack](files-stay-in-one-rack.md)
+- [Flight JDBC numbers changed across functions and derived tables](flight-whole-number-in-nested-division.md)
+- [Flight connections could not detect a vanished peer](flight-keepalive.md)
+- [Half-open Redis connections failed a query](half-open-redis-connections.md)
+- [Idle sorts blocked large queries](idle-sorts-blocked-large-queries.md)
+- [Imports dropped, invented or changed values](imports-change-values.md)
+- [In an outage of the lookup store, queries took minutes to fail](lookup-outage-failed-queries-late.md)
+- [Joins outlasted the outage limit in a partition](joins-outlasted-outage-limit.md)
+- [Large Redis hashes ended workers](large-redis-hashes.md)
+- [Large `IN` and `EXISTS` were not partitioned](existence-joins-were-not-partitioned.md)
+- [Large lookup rows exceeded the memory limit](large-lookup-rows.md)
+- [Lookup keys were altered or refused, and NOT IN trusted an estimate](lookup-keys-of-other-types.md)
+- [Lookups failed for another query's key, or for a sample](lookups-failed-by-other-keys.md)
+- [Losing a rack just after a commit](rack-lost-after-commit.md)
+- [Metadata with a valid checksum could exhaust the heap or throw NullPointerException](malformed-metadata.md)
+- [NOT IN over 100 rows looked up a whole table](not-in-looked-up-unselected-rows.md)
+- [NOT IN with a NULL was refused for a Redis table that has rows](not-in-refused-for-redis-tables-with-rows.md)
+- [Nothing limited Flight connections](flight-connection-limit.md)
+- [Nothing limited failed authentications](failed-authentications.md)
+- [One disk of a started snapshot discarded the last confirmed change](snapshot-discarded-last-change.md)
+- [One diverged node rolled back a running cluster](diverged-catalog-replaced-running-cluster.md)
+- [One failed Redis Cluster primary failed the keys of the others](outage-of-one-redis-primary.md)
+- [One file that could not be opened removed its worker](unreadable-file-removes-worker.md)
+- [One large string ended a worker and then its replica](large-string-heap.md)
+- [One lost manifest prevented `cluster start`](missing-manifest-blocked-cluster-start.md)
+- [One manifest made every table unreadable](unloadable-manifest-disabled-cluster.md)
+- [One query ended worker after worker](query-ended-worker-after-worker.md)
+- [One silent Redis node or one cut-off worker failed lookups](lookups-failed-by-one-node.md)
+- [One stalled disk blocked queries and changes](stalled-disk-blocks-cluster.md)
+- [One worker's damaged files failed queries](damaged-disk-fails-queries.md)
+- [Planning one statement exhausted the heap](planning-exhausted-heap.md)
+- [Prepared statements and Flight uploads exhausted the heap](client-heap.md)
+- [Regressions of the import fixes](import-fix-regressions.md)
+- [Rewriting a long catalog query allocated too much](catalog-query-allocation.md)
+- [Signing out of the page while offline left the SQL visible](offline-sign-out.md)
+- [Slow disks prevented every election](slow-disks-prevented-elections.md)
+- [Subqueries in PARTITION BY, and those that read a column of USING, were refused](refused-subquery-forms.md)
+- [Subquery images exceeded worker memory](subquery-images-exceeded-worker-memory.md)
+- [The end of a result was cut at shutdown](unsent-result-bytes.md)
+- [The files of an unmounted disk were never copied](unmounted-disk-stays-healthy.md)
+- [The recording client hung on virtual threads](client-virtual-threads.md)
+- [The reload of a deleted partition stored nothing](reload-of-deleted-partition-was-skipped.md)
+- [The repair of racks filled a disk again and again](rack-repair-repeated-forever.md)
+- [The repair of racks ignored the repair rate](rack-repair-ignores-rate.md)
+- [The sample of a range sort had no limit in bytes](unbounded-range-sample.md)
+- [Three commands destroyed a user's files](commands-destroyed-user-files.md)
+- [Two equal DOUBLE sums in one query differed](reproducible-sums.md)
+- [Two processes with one id](duplicate-node-ids.md)
+- [Two references to a small WITH query exceeded the memory limit](small-with-query-over-many-lookups.md)
+- [Two security findings that were left unchanged](rpc-proof-and-host-header.md)
+- [Unordered results did not resume](unordered-results-did-not-resume.md)
+- [Unread Flight streams held unlimited memory](unread-flight-streams.md)
+- [Upgraded tables trusted footer bounds, and lost a partition column](upgraded-parquet-copies.md)
+- [Values beside the PostgreSQL fixes differed or were refused](merged-columns-constant-keys-and-interval-factors.md)
+- [Values outside their type survived an upgrade](upgraded-values-outside-their-type.md)
+- [Values outside their type were imported](values-outside-their-type.md)
+- [Values that differed from PostgreSQL](values-that-differed-from-postgresql.md)
+- [Wide rows failed a PostgreSQL query](wide-rows-failed-streams.md)
+- [Zone abbreviations, and infinite timestamps in other units](zone-abbreviations-and-infinite-timestamps.md)
+- [`--state-dir` addressed another cluster](state-directory-addressed-another-cluster.md)
+- [`cluster restart-node` founded a second cluster](restarted-node-founded-second-cluster.md)
+- [`cluster start` discarded confirmed changes](cluster-start-discarded-confirmed-changes.md)
+- [`cluster start` replaced a table with an undecodable manifest](cluster-start-stored-undecodable-manifest.md)
+- [`cluster start` with fewer workers omitted the last copy of a file](cluster-start-omitted-last-copy.md)
+- [`date_trunc(?, t)` failed after several executions](described-constant-parameter.md)
+- [`retail-cluster` advised deleting stored tables](retail-cluster-advised-deleting-tables.md)
+- [pgjdbc rounded a decimal to an earlier execution's scale](pgjdbc-decimal-scale.md)
+- [pgjdbc's offset still applied in nested expressions](pgjdbc-offset-in-nested-expressions.md)
+- [pgjdbc's timestamps were shifted by the JVM's offset](pgjdbc-timestamp-offset.md)

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryPolicyTest {
     private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
@@ -29,6 +30,16 @@ class RetryPolicyTest {
         policy.recordRescheduling();
         assertThat(policy.allowsRescheduling(SHORT_RUN_TIME)).isFalse();
         assertThat(policy.allowsRescheduling(Duration.ofMinutes(1))).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("A stage has one retry for lookups in its whole lifetime")
+    void aLaterFaultOfAnotherWorkersStoreLinkIsRetried() {
+        ZaffreException failure = new ZaffreException(ErrorCode.LOOKUP_FAILED, "The store does not answer");
+        policy.getBackoff(failure, "worker-0", Duration.ofMinutes(10));
+
+        assertThat(policy.getBackoff(failure, "worker-1", Duration.ofMinutes(10)))
+                .isZero();
     }
 
     @Test
