@@ -14,7 +14,8 @@ Independent tests of the core and of SQL killed one worker during partly read ex
 A sequence for each hash partition would need no sort. I rejected it, because the number of partitions follows the live workers, a
 shuffle of two hops hashes twice, and a join's rows have no order within a partition either.
 
-The cost is one more sort for those windows, joins and subqueries, a later first page, and a merge on the coordinator; it was not measured.
+The cost is one more sort for those windows, joins and subqueries, a later first page, and a merge on the coordinator.
+A window export took [2.5 times as long](cost-of-the-fixes.md); the joins and subqueries were not measured.
 Results estimated at up to 10,000 or over 100 million rows are not sorted. A filter or a second limit above an unordered limit, an
 expression above its `OFFSET`, and a limit on a union that is itself a branch of a union may still fail with the explicit error.
 
