@@ -57,7 +57,8 @@ public final class QueryPlanner {
                         configuration.get(SqlSettings.SORT_STRATEGY),
                         configuration.get(SqlSettings.PARTITIONED_JOIN_ROWS),
                         maxImageSize,
-                        false),
+                        /* avoidsBroadcasts= */ false,
+                        /* addsSorts= */ true),
                 configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
                 configuration.get(SqlSettings.CACHE_SIZE));
     }
@@ -94,6 +95,11 @@ public final class QueryPlanner {
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
     public QueryPlan planWithPartitionedJoins(SqlStatement statement) {
         return new QueryPlanner(catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0).plan(statement);
+    }
+
+    /** Returns a planner that adds no sort for resumption, for after such a sort has exceeded the spill space. */
+    public QueryPlanner omitAddedSorts() {
+        return new QueryPlanner(catalog, fragmenterOptions.omitAddedSorts(), sharedImageRowLimit, 0);
     }
 
     public StatementDescription describe(String sql) {

@@ -107,6 +107,25 @@ class SmallWorkerMemoryTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', 27000", "LIMIT 10001, 10001"})
+    void anUnorderedResultMayExceedTheSpillLimit(String limit, int expectedCount, @TempDir Path stateDirectory)
+            throws IOException {
+        String sql = """
+                SELECT id, repeat(md5(CAST(id + row_index AS VARCHAR)), 100)
+                FROM (SELECT id, row_number() OVER (PARTITION BY id % 100 ORDER BY id) AS row_index FROM files) r
+                """;
+        try (TestCluster smallCluster = TestCluster.start(
+                        dataDirectory,
+                        stateDirectory,
+                        1,
+                        List.of(),
+                        Map.of("worker.memory_limit", "64MB", "execution.spill_limit", "1MB"));
+                ZaffreClient smallClient = smallCluster.createClient()) {
+            assertThat(QueryRows.fetchAll(smallClient, sql + limit)).hasSize(expectedCount);
+        }
+    }
+
     @Test
     void aCachedChunkMayExpandBeyondTheCacheLimit() throws IOException {
         for (int execution = 0; execution < 20; execution++) {

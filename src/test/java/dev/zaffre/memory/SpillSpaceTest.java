@@ -82,6 +82,20 @@ class SpillSpaceTest {
     }
 
     @Test
+    @ExpectedToFail("A suspended query waits if younger queries that cannot resume have filled the spill space")
+    void aSuspendedQueryGetsItsSpaceBack() {
+        SpillSpace.Account suspended = space.createAccount(openQuery("user", 1));
+        suspended.reserveBytes(600);
+        suspended.releaseBytes(600);
+        QueryMemory younger = openQuery("user", 2);
+        space.createAccount(younger).reserveBytes(600);
+        younger.markDelivering();
+
+        assertThatNoException()
+                .isThrownBy(() -> space.createAccount(openQuery("user", 1)).reserveBytes(600));
+    }
+
+    @Test
     void ageGivesNoClaimToTheSpaceOfAUserWhoHoldsLess() {
         SpillSpace.Account heavy = space.createAccount(openQuery("heavy", 1));
         heavy.reserveBytes(600);

@@ -73,8 +73,8 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             return new PinnedPlan(
                     catalog.planWith(tables, () -> planner.plan(statement)),
                     tables,
-                    () -> replanner.submitPlanning(
-                            () -> catalog.planWith(tables, () -> planner.planWithPartitionedJoins(statement))));
+                    fallback -> replanner.submitPlanning(
+                            () -> catalog.planWith(tables, () -> fallback.planStatement(planner, statement))));
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;

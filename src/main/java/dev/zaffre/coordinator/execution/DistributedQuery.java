@@ -16,6 +16,8 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.MetadataStatements;
 import dev.zaffre.storage.TableSnapshot;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,8 +32,11 @@ final class DistributedQuery implements PreparedQuery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQuery.class);
     private static final int MAX_ANALYSIS_RUN_COUNT = 4;
 
-    /** {@code partitionedPlan} plans the statement again, for the same tables, with as few broadcasts as possible. */
-    record PinnedPlan(QueryPlan plan, TableSnapshot tables, Supplier<CompletableFuture<QueryPlan>> partitionedPlan) {}
+    /** {@code fallbackPlanner} plans the statement again, for the same tables. */
+    record PinnedPlan(
+            QueryPlan plan,
+            TableSnapshot tables,
+            Function<PlanFallback, CompletableFuture<QueryPlan>> fallbackPlanner) {}
 
     private final ExecutionServices services;
     private volatile PlanMonitor monitor;
@@ -46,7 +51,7 @@ final class DistributedQuery implements PreparedQuery {
     private volatile @Nullable Double releasedAfterMillis;
 
     private volatile QueryPlan plan;
-    private final Supplier<CompletableFuture<QueryPlan>> partitionedPlan;
+    private final Function<PlanFallback, CompletableFuture<QueryPlan>> fallbackPlanner;
     private final TableSnapshot tables;
     private final PlanExecution execution;
 
@@ -55,7 +60,7 @@ final class DistributedQuery implements PreparedQuery {
         PinnedPlan pinned = planner.get();
         plan = pinned.plan();
         tables = pinned.tables();
-        partitionedPlan = pinned.partitionedPlan();
+        fallbackPlanner = pinned.fallbackPlanner();
 
         this.services = services;
         monitor = new PlanMonitor(plan.analyzedPlan() != null);
@@ -137,19 +142,32 @@ final class DistributedQuery implements PreparedQuery {
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
     }
 
-    /** Runs the plan, or else one with partitioned joins if it exceeds a memory limit before a row is delivered. */
+    /** Runs the plan, and then each distinct {@link PlanFallback} while they do not fit and no row is delivered. */
     private void runWithFallback(ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {
+        ZaffreException failure;
         try {
             execution.run(createTarget.apply(plan));
-        } catch (ZaffreException failure) {
-            QueryPlan fallback = failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED && writer.tryReset()
-                    ? awaitPartitionedPlan()
-                    : plan;
-            if (fallback.equals(plan)) {
-                throw failure;
-            }
-            rerunPlan(fallback, createTarget.apply(fallback));
+            return;
+        } catch (ZaffreException e) {
+            failure = e;
         }
+        List<QueryPlan> failedPlans = new ArrayList<>(List.of(plan));
+        for (PlanFallback fallback : PlanFallback.values()) {
+            if (!fallback.handlesError(failure.getCode()) || !writer.tryReset()) {
+                break;
+            }
+            QueryPlan nextPlan = awaitFallbackPlan(fallback);
+            if (!failedPlans.contains(nextPlan)) {
+                try {
+                    rerunPlan(nextPlan, createTarget.apply(nextPlan));
+                    return;
+                } catch (ZaffreException e) {
+                    failure = e;
+                    failedPlans.add(nextPlan);
+                }
+            }
+        }
+        throw failure;
     }
 
     private void rerunPlan(QueryPlan nextPlan, ResultTarget target) {
@@ -159,8 +177,8 @@ final class DistributedQuery implements PreparedQuery {
         new PlanExecution(plan.getExecutedPlan(), tables, services, scope, monitor).run(target);
     }
 
-    private QueryPlan awaitPartitionedPlan() {
-        CompletableFuture<QueryPlan> planning = partitionedPlan.get();
+    private QueryPlan awaitFallbackPlan(PlanFallback fallback) {
+        CompletableFuture<QueryPlan> planning = fallbackPlanner.apply(fallback);
         scope.addCancellationListener(() -> planning.cancel(false));
         return scope.await(planning);
     }

@@ -19,12 +19,18 @@ final class MemoryShortage {
     private static final Duration REFUSAL_TIME = Duration.ofMillis(400);
 
     private volatile long suspendingUntilNanos = System.nanoTime();
+    private volatile long suspendingSortsUntilNanos = System.nanoTime();
     private final Cache<List<Object>, Boolean> refusedFlows =
             CacheBuilder.newBuilder().expireAfterWrite(REFUSAL_TIME).build();
 
-    void recordRejection(Workload workload, Duration waitTime) {
+    /** {@code mayRetainWorkers} is {@link ResultTarget#mayRetainWorkers} of the rejected query. */
+    void recordRejection(Workload workload, Duration waitTime, boolean mayRetainWorkers) {
         if (waitTime.compareTo(WAIT_BEFORE_SUSPENSION) > 0) {
             suspendingUntilNanos = System.nanoTime() + REFUSAL_TIME.toNanos();
+            // A sort could not take its space back from a query that is neither suspended nor preempted.
+            if (!mayRetainWorkers || !workload.hasUnrepeatableResult()) {
+                suspendingSortsUntilNanos = suspendingUntilNanos;
+            }
         }
         if (waitTime.compareTo(MAX_WAIT) > 0) {
             refusedFlows.put(createFlowKey(workload), true);
@@ -34,6 +40,11 @@ final class MemoryShortage {
     /** Returns whether queries with idle clients should release their workers. */
     boolean requiresSuspension() {
         return System.nanoTime() - suspendingUntilNanos < 0;
+    }
+
+    /** Returns whether partly delivered sorts with idle clients should release their workers too. */
+    boolean requiresSortSuspension() {
+        return System.nanoTime() - suspendingSortsUntilNanos < 0;
     }
 
     /** Throws BUSY during a shortage. */

@@ -228,7 +228,8 @@ final class PlanExecution {
             }
             // The rejection of a suspended query whose client is still idle must not suspend other queries.
             if (!wasSuspended || target.isAwaited()) {
-                services.memoryShortage().recordRejection(getWorkload(), memoryWait.elapsed());
+                services.memoryShortage()
+                        .recordRejection(getWorkload(), memoryWait.elapsed(), target.mayRetainWorkers());
             }
             scope.await(admission.awaitRetry(acknowledgement));
         } else {

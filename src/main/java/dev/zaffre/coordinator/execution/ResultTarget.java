@@ -58,4 +58,9 @@ interface ResultTarget {
     default Map<Integer, BitSet> getCompleteSplits() {
         return Map.of();
     }
+
+    /** Returns whether an idle client may keep the query's memory and spill space in use during a shortage. */
+    default boolean mayRetainWorkers() {
+        return false;
+    }
 }

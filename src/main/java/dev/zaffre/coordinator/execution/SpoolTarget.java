@@ -16,6 +16,7 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import java.time.Duration;
@@ -40,6 +41,9 @@ final class SpoolTarget implements ResultTarget {
 
     /** A sink appends at most this much to a full spool to reach one of the {@link SortBoundaries}. */
     private static final int MAX_BOUNDARY_SEARCH_BYTES = 4 * FRAME_SIZE;
+
+    /** A result with a limit of up to this many rows is expected to be spooled without a fetch. */
+    private static final int MAX_SMALL_ROW_COUNT = 10_000;
 
     private final QueryPlan plan;
     private final ResultWriter writer;
@@ -144,6 +148,18 @@ final class SpoolTarget implements ResultTarget {
         return completeSplitsByFragment;
     }
 
+    @Override
+    public boolean mayRetainWorkers() {
+        return !sequences.hasRepeatableOrder()
+                && !boundaries.areKnown()
+                && plan.getRoot().listSteps().stream().noneMatch(SpoolTarget::hasSmallLimit);
+    }
+
+    private static boolean hasSmallLimit(PlanNode step) {
+        return (step instanceof PlanNode.Sort sort && sort.limit() <= MAX_SMALL_ROW_COUNT)
+                || (step instanceof PlanNode.Limit limit && limit.limit() <= MAX_SMALL_ROW_COUNT);
+    }
+
     private boolean hasUnchangedImages() {
         return subqueryHashes.size() == 1 || plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance);
     }
@@ -245,7 +261,7 @@ final class SpoolTarget implements ResultTarget {
                 if (sequences.hasRepeatableOrder() || endsAtBoundary || writer.tryReset()) {
                     throw new SuspensionException();
                 }
-                searchesBoundary = boundaries.areKnown();
+                searchesBoundary = boundaries.areKnown() && memoryShortage.requiresSortSuspension();
             }
             return searchesBoundary && searchedBytes < MAX_BOUNDARY_SEARCH_BYTES ? null : blocker;
         }

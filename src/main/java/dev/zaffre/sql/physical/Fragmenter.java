@@ -49,11 +49,20 @@ public final class Fragmenter {
      * The values of the planner's settings.
      *
      * @param avoidsBroadcasts whether every join that may have a large build side is partitioned, whatever its estimate
+     * @param addsSorts whether the plan has the sorts of {@link RepeatableOrder}
      */
     public record Options(
-            SortStrategy sortStrategy, int partitionedJoinRowCount, long maxImageSize, boolean avoidsBroadcasts) {
+            SortStrategy sortStrategy,
+            int partitionedJoinRowCount,
+            long maxImageSize,
+            boolean avoidsBroadcasts,
+            boolean addsSorts) {
         public Options avoidBroadcasts() {
-            return new Options(sortStrategy, partitionedJoinRowCount, maxImageSize, true);
+            return new Options(sortStrategy, partitionedJoinRowCount, maxImageSize, true, addsSorts);
+        }
+
+        public Options omitAddedSorts() {
+            return new Options(sortStrategy, partitionedJoinRowCount, maxImageSize, avoidsBroadcasts, false);
         }
     }
 
@@ -87,6 +96,9 @@ public final class Fragmenter {
 
     /** Returns the plan that emits {@code outputs} of {@code root} under {@code names}. Call it once. */
     public QueryPlan createPlan(Relation root, List<ColumnReference> outputs, List<String> names) {
+        if (!options.addsSorts()) {
+            return buildPlan(root, plan(root, outputs).select(outputs), names);
+        }
         RowStream rows = RepeatableOrder.mergePartitions(
                 builder, plan(root, outputs).select(outputs), estimator.estimateRowCount(root));
         return RepeatableOrder.sortSubqueries(buildPlan(root, rows, names));

@@ -35,7 +35,7 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
         RowStream input = planInput.apply(layout).select(layout);
         double rowCount = Math.min(fragmenter.estimator.estimateRowCount(sort.input()), (double) sort.getEnd());
         if (sort.order().isEmpty()) {
-            RowStream rows = rowCount > RepeatableOrder.MIN_ROW_COUNT
+            RowStream rows = fragmenter.options.addsSorts() && rowCount > RepeatableOrder.MIN_ROW_COUNT
                     ? RepeatableOrder.mergePartitions(
                             fragmenter.builder, input, fragmenter.estimator.estimateRowCount(sort.input()))
                     : input;

@@ -235,7 +235,7 @@ class SpoolTargetTest {
         assertThat(sink.flush()).isNotNull();
 
         Polling.waitUntil("the sink accepts rows for the full spool", () -> {
-            shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(5));
+            shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(5), false);
             return sink.flush() == null;
         });
         writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 2L), false);
@@ -249,6 +249,27 @@ class SpoolTargetTest {
         writeFrame(resumedSink, Batch.NO_SOURCE, expected, false);
         resumedSink.finish(SplitCoverage.NONE);
         assertThat(writer.values).isEqualTo(expected);
+    }
+
+    @Example
+    void anIdleSortIsSuspendedOnlyForQueriesThatReleaseTheirWorkers() {
+        MemoryShortage shortage = new MemoryShortage();
+        String sortSql = "SELECT sale_id FROM sales ORDER BY 1";
+        String randomSql = "SELECT sale_id, random() FROM sales ORDER BY 1";
+        FrameSink sink = openSink(new SpoolTarget(SortBoundariesTest.createPlan(sortSql, "merge"), writer, shortage));
+        writeFrame(sink, Batch.NO_SOURCE, List.of(1L), false);
+        writer.hasDelivered = true;
+        writer.blocker = new CompletableFuture<>();
+
+        for (String sql : List.of(sortSql, randomSql, randomSql + " LIMIT 10")) {
+            SpoolTarget rejected = new SpoolTarget(SortBoundariesTest.createPlan(sql, "merge"), writer, shortage);
+            Polling.waitUntil("the sink reacts to the rejection of " + sql, () -> {
+                shortage.recordRejection(
+                        Workload.SYSTEM.withUnrepeatableResult(), Duration.ofSeconds(5), rejected.mayRetainWorkers());
+                boolean isBlocked = sink.flush() != null;
+                return isBlocked == sql.equals(randomSql);
+            });
+        }
     }
 
     private void runUntilComplete(SpoolTarget target, Random random, long maxRowCount) {
