@@ -46,7 +46,7 @@ final class AdmissionController {
             }
         }
         Workload workload = classifier.classifyPlan(owner, scannedRowCount, plan.estimatedRowCount(), workerCount);
-        if (plan.estimatedRowCount() > 1 && !new ResultSequences(plan).hasRepeatableRows()) {
+        if (new ResultSequences(plan).mayFailToResume()) {
             workload = workload.withUnrepeatableResult();
         }
         return new PlanAdmission(this, owner, workload, scannedRowCount, workerCount);

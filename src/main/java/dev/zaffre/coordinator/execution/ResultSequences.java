@@ -94,6 +94,30 @@ final class ResultSequences {
                         .noneMatch(PlanNode.LookupJoin.class::isInstance);
     }
 
+    /** Returns whether a client may read a part of the result that another attempt does not repeat. */
+    boolean mayFailToResume() {
+        return !hasRepeatableRows()
+                && (plan.estimatedRowCount() > 1
+                        || mayDeliverSeveralRows(plan.getRoot().root()));
+    }
+
+    /** Ignores estimates, which are no upper bounds. */
+    private boolean mayDeliverSeveralRows(PlanNode step) {
+        return switch (step) {
+            case PlanNode.BuildImage _ -> false;
+            case PlanNode.Values values -> values.rows().size() > 1;
+            case PlanNode.Aggregate aggregate -> !aggregate.keys().isEmpty();
+            case PlanNode.Project project -> mayDeliverSeveralRows(project.input());
+            case PlanNode.Sort sort -> sort.limit() > 1 && mayDeliverSeveralRows(sort.input());
+            case PlanNode.Limit limit -> limit.limit() > 1 && mayDeliverSeveralRows(limit.input());
+            case PlanNode.RemoteSource source
+            when source.fragmentIds().size() == 1 ->
+                mayDeliverSeveralRows(
+                        plan.fragments().get(source.fragmentIds().getFirst()).root());
+            default -> true;
+        };
+    }
+
     /** Returns {@code attemptPlan} with limits that also emit the rows before the start offset of their {@link Group}. */
     QueryPlan removeOffset(QueryPlan attemptPlan) {
         List<Fragment> fragments = new ArrayList<>(attemptPlan.fragments());

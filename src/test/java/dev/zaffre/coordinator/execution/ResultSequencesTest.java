@@ -10,10 +10,42 @@ import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSequencesTest {
+    @ParameterizedTest
+    @CsvSource({
+        "sale_id, ORDER BY store_id, true",
+        "sale_id, ORDER BY store_id LIMIT 1, false",
+        "max(sale_id) + 1, '', false"
+    })
+    void anEstimateOfOneRowIsNoUpperBound(String column, String suffix, boolean mayFailToResume) {
+        String filter =
+                IntStream.range(2, 22).mapToObj("sale_id %% %d = 0"::formatted).collect(Collectors.joining(" AND "));
+        QueryPlan plan = SortBoundariesTest.createPlan(
+                "SELECT %s FROM sales WHERE %s %s".formatted(column, filter, suffix), "merge");
+
+        assertThat(plan.estimatedRowCount()).isLessThanOrEqualTo(1);
+        assertThat(new ResultSequences(plan).mayFailToResume()).isEqualTo(mayFailToResume);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An added sort that exceeds the spill limit has no fallback once another branch has delivered rows",
+            withExceptions = AssertionError.class)
+    void aUnionWithAStreamedBranchNeedsNoAddedSort() {
+        QueryPlan plan = SortBoundariesTest.createPlan("""
+                SELECT row_number() OVER (PARTITION BY store_id ORDER BY sale_id) FROM sales WHERE sale_id % 7 = 0 AND sale_id % 5 = 0
+                UNION ALL SELECT product_id FROM product""", "merge");
+
+        assertThat(plan.fragments()).noneMatch(fragment -> fragment.output() instanceof Output.Merge);
+    }
+
     @Test
     @ExpectedToFail("The rows below two unordered limits are one sequence in arrival order, so they do not resume")
     void theSplitsBelowNestedLimitsAreSeparateSequences() {
