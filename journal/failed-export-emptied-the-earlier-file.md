@@ -9,6 +9,8 @@
 the statement of an `\export`, has succeeded. An interactive session with `--output` replaces the file after its first result, so
 that a later mistake discards nothing. New files, devices and pipes are written directly.
 
-**Cost.** Replacing a file needs a writable directory and space for both versions. Other hard links keep the earlier content.
+An independent test found that the replacement lost the owner and the group, so the temporary file now starts as a copy.
+
+**Cost.** Replacing a file copies it once, and needs a writable directory and space for both versions. Other hard links keep the earlier content.
 
 **Tests.** `SqlOutputTest.aFailureKeepsTheEarlierFile`.

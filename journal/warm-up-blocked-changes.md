@@ -17,4 +17,11 @@ worker would have received files without being suspected.
 **Cost.** The cluster summary has one more worker state. A query that can run nowhere else runs beside the warm-up, on cold code. Small
 nodes of a local cluster start sooner and colder. Speed was not measured.
 
-**Test.** `NodeWarmUpIT` appends with two replicas while a worker warms up for an hour. `FaultsCommandIT` is unchanged.
+**Test.** `NodeWarmUpIT` appends with two replicas while a worker warms up for an hour. `FaultsCommandIT` is unchanged. It passed ten runs in a row on `fdc4175`, beside other work
+with load averages of 43 to 112:
+
+| cores | seconds |
+| --- | --- |
+| 32 | 85, 102, 95, 104 |
+| 16 | 87, 97, 101 |
+| 5 | 85, 83, 83 |

@@ -222,6 +222,7 @@ SELECT NULL AS store, v, CASE WHEN count(*) > 1 THEN 5 END FROM numbers GROUP BY
 SELECT 'month' AS grain, date_trunc('month', max(DATE '2026-01-05' + k))::date::text FROM numbers GROUP BY 1
 
 -- A group key has several spellings
+SELECT DISTINCT (100) * k FROM numbers ORDER BY (100) * k
 SELECT DISTINCT ON (2) * FROM numbers ORDER BY 2, 1
 SELECT k * abs(2), k * abs(2) * 100 FROM numbers GROUP BY GROUPING SETS ((k), (k * abs(2))) HAVING k * abs(2) > 1
 SELECT v, v::varchar(1), count(*) FROM numbers GROUP BY GROUPING SETS (v, CAST(v AS character varying(1)))

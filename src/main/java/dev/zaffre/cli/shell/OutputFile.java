@@ -38,6 +38,8 @@ final class OutputFile extends FilterOutputStream {
         Path file = path.toRealPath();
         Path temporaryFile = Files.createTempFile(requireNonNull(file.getParent()), ".zaffre-", ".tmp");
         temporaryFile.toFile().deleteOnExit();
+        // The copy gets the owner and the group, as far as this user may assign them.
+        Files.copy(file, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
         return new OutputFile(file, temporaryFile);
     }
 

@@ -125,7 +125,21 @@ final class DialectRewriter {
         return peek(distance).is("(")
                 && (!previous.isName()
                         || previous.isAnyOf(
-                                "select", "by", "having", "where", "when", "then", "else", "and", "or", "not"));
+                                "select",
+                                "by",
+                                "having",
+                                "where",
+                                "when",
+                                "then",
+                                "else",
+                                "and",
+                                "or",
+                                "not",
+                                "distinct",
+                                "all",
+                                "case",
+                                "between",
+                                "qualify"));
     }
 
     /** A parameter is never an ordinal. As a row count, NULL stands for an absent clause. */
