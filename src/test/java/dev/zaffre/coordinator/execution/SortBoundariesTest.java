@@ -42,6 +42,15 @@ class SortBoundariesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A sort with random() cannot be suspended, so idle sorts do not give it their spill space",
+            withExceptions = AssertionError.class)
+    void aSortWithUnrepeatableValuesCanBeSuspended() {
+        assertThat(new SortBoundaries(createPlan("SELECT sale_id, random() FROM sales ORDER BY 1", "merge")).areKnown())
+                .isTrue();
+    }
+
+    @Test
     @ExpectedToFail("An idle sort whose result has none of its keys is not suspended, so it keeps its spill space")
     void aSortByAnUnselectedKeyCanBeSuspended() {
         assertThat(new SortBoundaries(createPlan("SELECT store_id FROM sales ORDER BY sale_id", "merge")).areKnown())
