@@ -31,8 +31,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class AttemptRegistry {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
     private static final int MAX_RELEASE_COUNT = 10_000;
+    /** A worker has done no work for an attempt that it has not started, and knows nothing about its subtree. */
     private static final Release UNKNOWN_RELEASE = new Release(
-            CompletableFuture.completedFuture(Usage.MISSING), CompletableFuture.completedFuture(Usage.MISSING));
+            CompletableFuture.completedFuture(Usage.NONE), CompletableFuture.completedFuture(Usage.MISSING));
 
     private record Entry(WorkerAttempt attempt, CoordinatorSession coordinator, long startNanos) {}
 

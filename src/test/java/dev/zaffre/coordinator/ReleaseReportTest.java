@@ -80,6 +80,15 @@ class ReleaseReportTest {
     }
 
     @Test
+    void explainAnalyzeSucceedsIfItsLimitIsReachedBeforeAWorkerStarts() throws Exception {
+        dropRelayedRequests(ControlMessages.START);
+        dropRelayedRequests(ControlMessages.RELEASE);
+
+        assertThat(QueryRows.fetchAll(client, "EXPLAIN ANALYZE " + SQL + " LIMIT 1"))
+                .anyMatch(line -> line.contains(" rows=1 "));
+    }
+
+    @Test
     void aQueryReportsAReleaseThatFollowsItsDeletion() throws Exception {
         CompletableFuture<Void> delayEnd = new CompletableFuture<>();
         delayResponses(ControlMessages.RELEASE, delayEnd);
@@ -121,8 +130,16 @@ class ReleaseReportTest {
         });
     }
 
-    private void wrapHandlers(
-            RequestType<AttemptId, Usage> type, UnaryOperator<RequestHandler<AttemptId, Usage>> wrapper)
+    private <H, R> void dropRelayedRequests(RequestType<H, R> type) throws ReflectiveOperationException {
+        wrapHandlers(
+                type,
+                handler -> (connection, header, payload) ->
+                        connection.getPeer().nodeId().equals(TestCluster.COORDINATOR)
+                                ? handler.handleRequest(connection, header, payload)
+                                : new CompletableFuture<>());
+    }
+
+    private <H, R> void wrapHandlers(RequestType<H, R> type, UnaryOperator<RequestHandler<H, R>> wrapper)
             throws ReflectiveOperationException {
         for (int index = 0; index < WORKER_COUNT; index++) {
             RequestInterceptor.wrapHandler(cluster.getNode("worker-" + index), type, wrapper);
