@@ -53,6 +53,7 @@ public final class StorageDirectory {
     private final Map<String, byte[]> evictedFiles = new ConcurrentHashMap<>();
 
     private volatile boolean isRootDurable;
+    private volatile @Nullable Long recordedDeviceId;
 
     /** Writes the content of a new file. */
     public interface ContentWriter {
@@ -89,6 +90,19 @@ public final class StorageDirectory {
     /** Returns the free space outside the {@link DiskReserve}. */
     public long getAvailableBytes() {
         return Math.max(0, getFreeBytes() - DiskReserve.computeReservedBytes(root));
+    }
+
+    /** Records the directory's current device. Later writes fail while the directory is on another device. */
+    public void recordDevice() throws IOException {
+        recordedDeviceId = readDeviceId(root);
+    }
+
+    /** Throws if the device has changed since {@link #recordDevice}. The next mount would hide files written now. */
+    public void requireRecordedDevice() throws IOException {
+        Long expectedId = recordedDeviceId;
+        if (expectedId != null && readDeviceId(root) != expectedId) {
+            throw new IOException("the file system of " + root + " is no longer mounted");
+        }
     }
 
     /** Makes a durable write that needs no free space. */
@@ -255,6 +269,7 @@ public final class StorageDirectory {
     }
 
     private void writeFile(String name, ContentWriter content) throws IOException {
+        requireRecordedDevice();
         Path temporary = PrivateDirectories.createDirectory(root).resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
         try {
             try (FileChannel channel =
@@ -271,6 +286,16 @@ public final class StorageDirectory {
             syncDirectory(root.resolve(".."));
             isRootDurable = true;
         }
+        // An unmount may have followed the first check.
+        requireRecordedDevice();
+    }
+
+    /** Returns the device of {@code path}, or of its nearest existing ancestor. */
+    private static long readDeviceId(Path path) throws IOException {
+        Path parent = path.getParent();
+        return parent != null && Files.notExists(path)
+                ? readDeviceId(parent)
+                : (long) Files.getAttribute(path, "unix:dev");
     }
 
     private static void syncDirectory(Path directory) throws IOException {

@@ -8,7 +8,6 @@ import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -40,7 +39,6 @@ public final class DiskMonitor implements AutoCloseable {
 
     private final StorageDirectory directory;
     private final Duration timeout;
-    private final long deviceId;
     private final StallDetector reads;
     private final StallDetector syncs;
 
@@ -61,7 +59,7 @@ public final class DiskMonitor implements AutoCloseable {
     public DiskMonitor(StorageDirectory directory, Duration timeout) throws IOException {
         this.directory = directory;
         this.timeout = timeout;
-        deviceId = readDeviceId(directory.getRoot());
+        directory.recordDevice();
         availableBytes = directory.getAvailableBytes();
         reads = new StallDetector(DiskOperations.READS, directory.getRoot(), TICKS_PER_TIMEOUT);
         syncs = new StallDetector(DiskOperations.SYNCS, directory.getRoot(), 2 * TICKS_PER_TIMEOUT);
@@ -137,9 +135,7 @@ public final class DiskMonitor implements AutoCloseable {
     /** Returns whether the directory exists. If not, the next write creates it again. */
     private boolean syncDirectory() throws IOException {
         try {
-            if (readDeviceId(directory.getRoot()) != deviceId) {
-                throw new IOException("its file system is no longer mounted");
-            }
+            directory.requireRecordedDevice();
             directory.syncModificationTime();
             return true;
         } catch (NoSuchFileException _) {
@@ -162,13 +158,5 @@ public final class DiskMonitor implements AutoCloseable {
         } catch (IOException _) {
             return false;
         }
-    }
-
-    /** Returns the device of {@code path}, or of its nearest existing ancestor. */
-    private static long readDeviceId(Path path) throws IOException {
-        Path parent = path.getParent();
-        return parent != null && Files.notExists(path)
-                ? readDeviceId(parent)
-                : (long) Files.getAttribute(path, "unix:dev");
     }
 }
