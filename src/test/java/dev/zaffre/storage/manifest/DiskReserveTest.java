@@ -1,7 +1,9 @@
 package dev.zaffre.storage.manifest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskReserveTest {
     @TempDir
@@ -40,6 +43,30 @@ class DiskReserveTest {
 
         assertThat(deletedIds).containsExactly(5L);
         assertThat(directory.resolve("data.history")).exists();
+    }
+
+    /** The child process holds a private mount namespace until its standard input is closed. */
+    @Test
+    @ExpectedToFail(value = "The reserve has bytes but no inodes", withExceptions = AssertionError.class)
+    void copiesLeaveAnInodeForTheCatalog() throws IOException {
+        String script =
+                "unshare -Urm sh -c 'mount -t tmpfs -o size=16m,nr_inodes=64 tmpfs \"$0\" && echo $$ && cat' \"$0\"";
+        Process process = new ProcessBuilder("sh", "-c", script, root.toString()).start();
+        try (var output = process.inputReader();
+                var _ = process.getOutputStream()) {
+            String pid = output.readLine();
+            assumeThat(pid).as("the pid in a private mount namespace").isNotNull();
+            StorageDirectory directory = new StorageDirectory(Path.of("/proc/" + pid + "/root" + root));
+            assertThatThrownBy(() -> {
+                        for (long fileId = 0; fileId < 64; fileId++) {
+                            directory.writeCopy(createIndex(fileId, 0), _ -> {});
+                        }
+                    })
+                    .hasMessageContaining("No space left on device");
+
+            assertThatCode(() -> directory.writeBytes(StorageDirectory.CATALOG_NAME, new byte[1]))
+                    .doesNotThrowAnyException();
+        }
     }
 
     private static FileIndex createIndex(long fileId, long size) {
