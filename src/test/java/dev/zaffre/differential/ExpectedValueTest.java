@@ -160,6 +160,22 @@ class ExpectedValueTest {
                 + " SELECT (SELECT sum(x) FROM t) = (SELECT sum(x) OVER () FROM t LIMIT 1)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"w", "w * 1", "coalesce(n / %s, 0)"})
+    void roundedQuotientIsRefusedAsAnIntervalFactor(String factor) throws IOException {
+        String sql = "SELECT (DATE '2026-01-01' + " + factor + " * INTERVAL '1 week')::date = DATE '2026-01-03'"
+                + " FROM (SELECT n, n / %s AS w FROM generate_series(2, 2) g(n)) s";
+        assertFailure(ErrorCode.UNSUPPORTED, () -> QueryResult.fetch(client, sql.replace("%s", "7.0")));
+        statementReturnsTrue(sql.replace("%s", "7::double"));
+    }
+
+    @Test
+    @ExpectedToFail("A reference to a correlated WITH query in a nested subquery draws its own random values")
+    void referencesToACorrelatedRandomWithQueryAgree() throws IOException {
+        statementReturnsTrue(
+                "SELECT bool_and((WITH w AS (SELECT random() + n * 0 AS r) SELECT r IN (SELECT r FROM w) FROM w)) FROM generate_series(1, 9) g(n)");
+    }
+
     @Test
     @ExpectedToFail("Calcite qualifies an outer column with the alias of its table, which the subquery shadows")
     void subqueryReadsAColumnOfAShadowedTableAlias() throws IOException {

@@ -18,6 +18,7 @@ import java.time.DateTimeException;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -31,6 +32,10 @@ final class ParameterDecoder {
     static final Pattern TIME_WITH_OFFSET = Pattern.compile(
             "(?i)\\s*+(?<date>\\d{4,7}[-/]\\d\\d?[-/]\\d\\d?|\\d{8})(?<time>(?:T| ++)\\d\\d?:[\\d:.]++)?(?<era> BC)?"
                     + " *+(?<offset>Z|UTC|GMT|[+-]\\d[\\d:]*+)(?<lastEra> BC)?\\s*+");
+
+    /** The special values of a binary numeric, which only a DOUBLE can represent. */
+    private static final Map<Integer, Double> NON_FINITE_VALUES_BY_SIGN =
+            Map.of(0xC000, Double.NaN, 0xD000, Double.POSITIVE_INFINITY, 0xF000, Double.NEGATIVE_INFINITY);
 
     private ParameterDecoder() {}
 
@@ -83,6 +88,9 @@ final class ParameterDecoder {
             case FLOAT8 -> Double.valueOf(normalizeFloat(text));
             case NUMERIC -> {
                 checkArgument(text.length() <= MAX_NUMERIC_LENGTH);
+                if (text.strip().matches("(?i)[+-]?inf(inity)?|nan")) {
+                    yield Double.valueOf(normalizeFloat(text));
+                }
                 BigDecimal number = new BigDecimal(text.strip());
                 yield number.scale() < 0 && number.scale() > -Type.MAX_PRECISION ? number.setScale(0) : number;
             }
@@ -163,11 +171,15 @@ final class ParameterDecoder {
         };
     }
 
-    private static BigDecimal readNumeric(ByteBuffer input) {
+    private static Number readNumeric(ByteBuffer input) {
         int digitCount = input.getChar();
         int weight = input.getShort();
         int sign = input.getChar();
         int scale = input.getChar();
+        Double nonFiniteValue = NON_FINITE_VALUES_BY_SIGN.get(sign);
+        if (nonFiniteValue != null) {
+            return nonFiniteValue;
+        }
         checkArgument(sign == 0 || sign == BinaryFormat.NEGATIVE_SIGN);
         checkArgument(Ints.max(digitCount, Math.abs(weight), scale) <= MAX_NUMERIC_LENGTH);
         BigInteger digits = BigInteger.ZERO;

@@ -17,7 +17,9 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class BindContext {
     final Repeatability repeatability;
     final WithSnapshots withSnapshots;
     final ExtractedFields extractedFields = new ExtractedFields();
+    /** The columns that are instants. Empty unless the contexts of parameters are being recorded. */
+    final Set<Expression> instantColumns = new HashSet<>();
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
 

@@ -58,6 +58,12 @@ final class ExpressionBinder {
     private static final Set<String> ADDITIVE_OPERATORS = Set.of("+", "-");
     static final Set<String> FIELD_FUNCTIONS = Set.of("extract", "date_part");
 
+    /** A DECIMAL with a larger scale may be a rounded quotient. */
+    private static final int MAX_EXACT_FACTOR_SCALE = 9;
+
+    /** A quotient with this many decimal places is as precise as a DOUBLE near 1. */
+    private static final int DOUBLE_DIGIT_COUNT = 16;
+
     private final BindContext context;
     private final List<ColumnReference> fields;
     private final SubqueryBinder subqueries;
@@ -81,7 +87,7 @@ final class ExpressionBinder {
         this.windowResults = windowResults;
         this.context = context;
         this.fields = fields;
-        this.localTimeParameters = new LocalTimeParameters(context.columns);
+        this.localTimeParameters = new LocalTimeParameters(context.columns, this::isInstant);
         this.subqueries = new SubqueryBinder(context, inputs);
     }
 
@@ -247,6 +253,14 @@ final class ExpressionBinder {
         };
     }
 
+    /** Returns whether {@code node} is an instant for the parameters beside it, possibly as a column of a derived table. */
+    boolean isInstant(RexNode node) {
+        return TimeZones.isInstant(
+                node,
+                operand -> operand instanceof RexInputRef field
+                        && context.instantColumns.contains(fields.get(field.getIndex())));
+    }
+
     private boolean hasExtractedField(List<RexNode> operands) {
         return operands.stream().anyMatch(operand -> context.extractedFields.contains(operand, fields));
     }
@@ -266,7 +280,7 @@ final class ExpressionBinder {
         List<Expression> values =
                 isCase || name.equals("coalesce") ? bindBranches(isCase, operands) : bindAll(operands);
         if (values.stream().anyMatch(ParameterContexts::isUnresolved)) {
-            TimeZones.recordInstantParameters(name, operands, values);
+            TimeZones.recordInstantParameters(name, operands, values, this::isInstant);
             if (ParameterTypes.unifiesOperands(name) && hasExtractedField(operands)) {
                 values.forEach(value -> ParameterContexts.recordCoercion(value, Type.decimal(1, 0)));
             }
@@ -414,7 +428,7 @@ final class ExpressionBinder {
     private Expression bindFactor(RexNode node) {
         Expression value = bind(node);
         if (value.type().isExactNumeric()
-                && !Types.isWholeNumber(value.type())
+                && value.type().scale() > MAX_EXACT_FACTOR_SCALE
                 && findOperation(node) instanceof Operation.Named operator
                 && operator.name().matches("[-+*/]")) {
             return Operators.bind(
@@ -422,6 +436,15 @@ final class ExpressionBinder {
                     getOperands(node).stream()
                             .map(operand -> cast(bindFactor(operand), Type.DOUBLE))
                             .toList());
+        }
+        boolean isExactConstant = value instanceof Literal && !(findOperation(node) instanceof Operation.Named);
+        if (value.type().isExactNumeric()
+                && value.type().scale() > MAX_EXACT_FACTOR_SCALE
+                && value.type().scale() < DOUBLE_DIGIT_COUNT
+                && !isExactConstant) {
+            throw createUnsupportedError(
+                    "The factor of an interval has " + value.type().scale()
+                            + " decimal places, so it may be a rounded quotient. Compute it from DOUBLE operands");
         }
         return value;
     }

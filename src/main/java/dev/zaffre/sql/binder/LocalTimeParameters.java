@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexNode;
 
@@ -27,10 +28,12 @@ final class LocalTimeParameters {
             Set.of("coalesce", "nullif", "least", "greatest", "case", "date_trunc", "+", "-", Operation.OUTER_COLUMN);
 
     private final ColumnRegistry columns;
+    private final Predicate<RexNode> isInstant;
     private final IdentityHashMap<RexNode, Expression> valuesByNode = new IdentityHashMap<>();
 
-    LocalTimeParameters(ColumnRegistry columns) {
+    LocalTimeParameters(ColumnRegistry columns, Predicate<RexNode> isInstant) {
         this.columns = columns;
+        this.isInstant = isInstant;
     }
 
     /** Records that {@code node}, whose operands have been recorded, is bound to {@code value}. */
@@ -43,7 +46,7 @@ final class LocalTimeParameters {
         switch (ExpressionBinder.findOperation(node)) {
             case Operation.Cast _
             when Types.isTemporal(value.type()) -> {
-                if (!TimeZones.isInstant(node)) {
+                if (!isInstant.test(node)) {
                     findValues(operands).forEach(this::recordLocalValue);
                 }
             }
@@ -70,7 +73,7 @@ final class LocalTimeParameters {
 
     /** A time is local if it is compared with one that is neither constant nor computed from an instant. */
     private void recordComparison(List<RexNode> operands) {
-        if (operands.isEmpty() || TimeZones.isInstant(operands.getFirst())) {
+        if (operands.isEmpty() || isInstant.test(operands.getFirst())) {
             // BETWEEN and IN compare their other operands only with the first.
             return;
         }
@@ -85,9 +88,9 @@ final class LocalTimeParameters {
         }
     }
 
-    private static boolean containsInstant(RexNode node) {
-        return TimeZones.isInstant(node)
-                || ExpressionBinder.getOperands(node).stream().anyMatch(LocalTimeParameters::containsInstant);
+    private boolean containsInstant(RexNode node) {
+        return isInstant.test(node)
+                || ExpressionBinder.getOperands(node).stream().anyMatch(this::containsInstant);
     }
 
     private boolean isConstant(Expression value) {

@@ -28,6 +28,7 @@ import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.SnapshotSizes;
 import dev.zaffre.sql.parser.FunctionNames;
 import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.ParsedQuery;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -165,7 +166,20 @@ public final class RelationBinder {
         BoundRelation input = bindNode(aggregate.getInput());
         BoundRelation groups = new AggregateBinder(context, aggregate, input).bind();
         context.extractedFields.addAggregate(aggregate, input.fields(), groups.fields());
+        markInstantCopies(
+                aggregate.getGroupSet().asList().stream()
+                        .map(input.fields()::get)
+                        .toList(),
+                groups.fields());
         return groups;
+    }
+
+    private void markInstantCopies(List<ColumnReference> sources, List<ColumnReference> copies) {
+        for (int index = 0; index < sources.size(); index++) {
+            if (context.instantColumns.contains(sources.get(index))) {
+                context.instantColumns.add(copies.get(index));
+            }
+        }
     }
 
     private BoundRelation bindScan(TableSchema table) {
@@ -221,7 +235,9 @@ public final class RelationBinder {
             }
             Expression value = binder.bind(projection);
             boolean isExtracted = context.extractedFields.contains(projection, input.fields());
+            boolean isInstant = ParameterContexts.isRecording() && binder.isInstant(projection);
             if (value instanceof ColumnReference column
+                    && isInstant == context.instantColumns.contains(column)
                     && input.fields().contains(column)
                     && isExtracted == context.extractedFields.contains(column)) {
                 fields.add(column);
@@ -229,6 +245,9 @@ public final class RelationBinder {
                 fields.add(columns.create(value));
                 assignments.put(fields.getLast(), value);
                 context.extractedFields.addColumnIf(isExtracted, fields.getLast());
+                if (isInstant) {
+                    context.instantColumns.add(fields.getLast());
+                }
             }
         }
         return new BoundRelation(Relations.extend(binder.getInput(0), assignments), fields);
@@ -283,6 +302,7 @@ public final class RelationBinder {
                 .toList();
         BoundRelation result = combineInputs(operation, inputs);
         inputs.forEach(input -> context.extractedFields.addCopies(input.fields(), result.fields()));
+        inputs.forEach(input -> markInstantCopies(input.fields(), result.fields()));
         return result;
     }
 

@@ -13,6 +13,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.calcite.rex.RexNode;
 
 /**
@@ -20,8 +21,9 @@ import org.apache.calcite.rex.RexNode;
  * operand rather than from its type.
  *
  * @param types those of the bound expressions. A DATE or a string converts to an instant, as in PostgreSQL
+ * @param isInstantColumn whether a node refers to a column that is known to be an instant
  */
-record TimeZones(Map<RexNode, Type> types) {
+record TimeZones(Map<RexNode, Type> types, Predicate<RexNode> isInstantColumn) {
     private static final Set<String> INSTANT_FUNCTIONS = Set.of("now", "current_timestamp", "to_timestamp");
 
     /** PostgreSQL reads these as fixed offsets, and java.time as regions with daylight saving time. */
@@ -32,6 +34,10 @@ record TimeZones(Map<RexNode, Type> types) {
         INSTANT,
         LOCAL,
         UNKNOWN
+    }
+
+    TimeZones(Map<RexNode, Type> types) {
+        this(types, _ -> false);
     }
 
     /** {@code values} are the bound {@code operands}: a time and the name of a zone. */
@@ -58,11 +64,12 @@ record TimeZones(Map<RexNode, Type> types) {
     }
 
     /** Records which of {@code values}, the bound {@code operands} of the call {@code name}, stand beside an instant. */
-    static void recordInstantParameters(String name, List<RexNode> operands, List<Expression> values) {
+    static void recordInstantParameters(
+            String name, List<RexNode> operands, List<Expression> values, Predicate<RexNode> isInstant) {
         // BETWEEN and IN compare only their first operand with the others.
         boolean isPairwise = name.contains("between") || name.matches("(not )?in");
         for (int index = 0; index < operands.size(); index++) {
-            if (isInstant(operands.get(index))) {
+            if (isInstant.test(operands.get(index))) {
                 values.subList(0, isPairwise && index > 0 ? (index == 1 ? 1 : 0) : values.size())
                         .forEach(ParameterContexts::recordInstant);
                 return;
@@ -70,8 +77,8 @@ record TimeZones(Map<RexNode, Type> types) {
         }
     }
 
-    static boolean isInstant(RexNode node) {
-        return new TimeZones(Map.of()).findKind(node) == TimeKind.INSTANT;
+    static boolean isInstant(RexNode node, Predicate<RexNode> isInstantColumn) {
+        return new TimeZones(Map.of(), isInstantColumn).findKind(node) == TimeKind.INSTANT;
     }
 
     /** Returns the kind of the argument of a function that takes either. */
@@ -93,7 +100,7 @@ record TimeZones(Map<RexNode, Type> types) {
             case Operation.Named _
             when operands.size() == 2 && ExpressionBinder.isInterval(operands.getLast()) ->
                 findKind(operands.getFirst());
-            case null, default -> TimeKind.UNKNOWN;
+            case null, default -> isInstantColumn.test(time) ? TimeKind.INSTANT : TimeKind.UNKNOWN;
         };
     }
 }

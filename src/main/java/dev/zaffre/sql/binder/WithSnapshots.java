@@ -13,6 +13,7 @@ import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.optimizer.Optimizer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +47,35 @@ final class WithSnapshots {
         if (!isCandidate || !isEnabled) {
             return reference;
         }
+        if (!(rows instanceof Extend(Relation input, Map<ColumnReference, Expression> assignments))
+                || assignments.values().stream().noneMatch(Scalars::canFail)) {
+            return readSnapshot(context, reference, lineNumber);
+        }
+        // Expressions that can fail stay above the snapshot, where each reference filters their rows and prunes them.
+        Map<ColumnReference, Expression> usedAssignments = new LinkedHashMap<>(assignments);
+        usedAssignments.keySet().retainAll(reference.fields());
+        List<ColumnReference> inputFields = reference.fields().stream()
+                .flatMap(field -> listColumns(assignments.getOrDefault(field, field)))
+                .distinct()
+                .toList();
+        if (inputFields.isEmpty()) {
+            return readSnapshot(context, reference, lineNumber);
+        }
+        BoundRelation reader = readSnapshot(context, new BoundRelation(input, inputFields), lineNumber);
+        return new BoundRelation(Relations.extend(reader.relation(), usedAssignments), reference.fields());
+    }
+
+    /** Lists the columns in operand order, which is the same for each reference. */
+    private static Stream<ColumnReference> listColumns(Expression value) {
+        return switch (value) {
+            case ColumnReference column -> Stream.of(column);
+            case Expression.Call call -> call.arguments().stream().flatMap(WithSnapshots::listColumns);
+            case Expression.Literal _ -> Stream.empty();
+        };
+    }
+
+    private BoundRelation readSnapshot(BindContext context, BoundRelation reference, int lineNumber) {
+        Relation rows = reference.relation();
         List<OrderKey> order = Relations.findOrder(rows);
         List<ColumnReference> outputs = Stream.concat(
                         reference.fields().stream(), order.stream().map(OrderKey::column))

@@ -27,6 +27,7 @@ import java.util.TimeZone;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,6 +207,26 @@ class ParameterDifferentialTest {
         String sql = "SELECT count(*) FROM sample WHERE " + condition;
         assertThat(readRows(connection, sql, "{0.1,0.5}"))
                 .isEqualTo(readRows(server.getConnection(), sql, "{0.1,0.5}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_timestamp(1767225600 + id * 3600) AS x FROM sample",
+                "SELECT sold_at AT TIME ZONE 'UTC' AS x FROM sample GROUP BY 1",
+                "SELECT sold_at::timestamptz AS x FROM sample UNION SELECT to_timestamp(1767225600)"
+            })
+    void anOffsetAppliesBesideAnInstantOfADerivedTable(String query) throws SQLException {
+        assertRows(
+                "SELECT count(*) FROM (" + query + ") s WHERE x < ?", Timestamp.from(NOON_IN_NEW_YORK), List.of("17"));
+    }
+
+    @Test
+    void aColumnStaysLocalBesideItsCastToAnInstant() throws SQLException {
+        assertRows(
+                "SELECT count(*) FROM (SELECT sold_at, sold_at::timestamptz AS x FROM sample) s WHERE sold_at < ?",
+                Timestamp.from(NOON_IN_NEW_YORK),
+                List.of("12"));
     }
 
     private static void assertRows(String sql, Object value, List<String> expectedRows) throws SQLException {

@@ -133,6 +133,28 @@ class RepeatedLookupTest {
                 .isEqualTo(expectedCount);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM (SELECT id, id * id / id IN (SELECT id FROM profile) AS is_known FROM sales) s WHERE id > 0 AND is_known IS TRUE",
+                "WITH t AS (SELECT id, (CASE WHEN id = 0 THEN 'none' ELSE id::text END)::bigint AS k FROM sales)"
+                        + " SELECT count(*) FROM (SELECT id, k IN (SELECT id FROM profile) AS is_known FROM t) s WHERE id BETWEEN 1 AND 6 AND NOT is_known",
+                "WITH t AS (SELECT score, count(*) AS n, 1 / sum(score) AS ratio FROM orders JOIN profile USING (id) GROUP BY 1)"
+                        + " SELECT count(*) FROM t WHERE n = (SELECT max(n) FROM t)",
+                "WITH t AS (SELECT score, sum(id) / sum(score) AS ratio FROM orders JOIN profile USING (id) GROUP BY 1)"
+                        + " SELECT 3 * count(*) FROM t WHERE score < 0 AND ratio = (SELECT max(ratio) FROM t WHERE score < 0)"
+            })
+    void excludedRowsAndColumnsAreNotEvaluated(String sql) throws IOException {
+        everyEvaluationSeesTheSameThreeRows(sql);
+    }
+
+    @Test
+    void randomValuesAboveASnapshotAgree() throws IOException {
+        everyEvaluationSeesTheSameThreeRows(
+                "WITH t AS (SELECT score, random() / count(*) AS r FROM orders JOIN profile USING (id) GROUP BY 1)"
+                        + " SELECT count(*) FROM t a JOIN t b USING (score, r)");
+    }
+
     /** A search of all keys would fail on the invalid age of customer 150000. */
     @ParameterizedTest
     @ValueSource(
