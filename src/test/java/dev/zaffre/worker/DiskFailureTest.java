@@ -135,6 +135,23 @@ class DiskFailureTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The probe detects only missing data files", withExceptions = AssertionError.class)
+    void deletedManifestsAreRestoredWithTheCopies() throws IOException {
+        List<Path> manifests = MoreFiles.listFiles(
+                        cluster.getDirectory("worker-0").resolve("tables"))
+                .stream()
+                .filter(path -> path.toString().endsWith(".manifest"))
+                .toList();
+        for (Path manifest : manifests) {
+            Files.deleteIfExists(manifest);
+        }
+
+        deletedCopiesAreRestoredWithoutAQuery();
+
+        assertThat(manifests).anyMatch(Files::exists);
+    }
+
+    @Test
     void copyThatCannotBeOpenedIsReplacedAndItsWorkerIsHealthy() throws IOException {
         Path copy = listCopies("worker-0").getFirst();
         Files.move(Files.createSymbolicLink(root.resolve("link"), copy), copy, StandardCopyOption.ATOMIC_MOVE);
