@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose images or strings are large in relation to the limits of their worker. */
 @Timeout(180)
@@ -123,6 +127,37 @@ class SmallWorkerMemoryTest {
                         Map.of("worker.memory_limit", "64MB", "execution.spill_limit", "1MB"));
                 ZaffreClient smallClient = smallCluster.createClient()) {
             assertThat(QueryRows.fetchAll(smallClient, sql + limit)).hasSize(expectedCount);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The added sort of a partly read result keeps the spill space that the next one needs",
+            withExceptions = AssertionError.class)
+    void unorderedWindowsCanBeReadInTurn(@TempDir Path stateDirectory) throws IOException {
+        String sql = """
+                SELECT id, repeat(md5(CAST(id + row_index AS VARCHAR)), 100)
+                FROM (SELECT id, row_number() OVER (PARTITION BY id % 100 ORDER BY id) AS row_index FROM files) r
+                """;
+        Map<String, String> settings = Map.of(
+                "worker.memory_limit",
+                "64MB",
+                "execution.spill_limit",
+                "120MB",
+                "spool.memory_limit",
+                "16MB",
+                "spool.disk_limit",
+                "16MB");
+        try (TestCluster smallCluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), settings);
+                ZaffreClient smallClient = smallCluster.createClient();
+                Query first = smallClient.submit(QueryRequest.of(sql));
+                Query second = smallClient.submit(QueryRequest.of(sql));
+                Query third = smallClient.submit(QueryRequest.of(sql))) {
+            for (Query query : List.of(first, second, third)) {
+                FutureTask<Boolean> page = new FutureTask<>(() -> QueryRows.appendPage(query, new ArrayList<>(), 10));
+                BlockingTasks.start(page);
+                assertThat(page).succeedsWithin(Duration.ofSeconds(8));
+            }
         }
     }
 
