@@ -44,6 +44,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A nearly full worker blocked the repair and the drain of another](full-worker-blocks-repair.md)
 - [A node with a failed or full disk kept its files and its vote](failed-disk-stays-healthy.md)
 - [A node's warm-up blocked table changes](warm-up-blocked-changes.md)
+- [A parameter lost its offset beside an instant of a derived table](instant-of-derived-table.md)
 - [A partitioned join after a top-N lost its order](top-n-order-after-partitioned-join.md)
 - [A pause within a raised lease timeout failed a query](pause-within-raised-lease-timeout.md)
 - [A paused coordinator blocked a TLS client for three minutes](client-tls-handshake-timeout.md)
@@ -59,30 +60,40 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A restarted node found its port taken](ephemeral-port-collision.md)
 - [A restarted node lacked the secret, and `cluster.json` became readable](restarted-node-lacked-the-secret.md)
 - [A restarted worker did not wait for a disconnected coordinator](restarted-worker-deleted-needed-files.md)
+- [A result that was estimated at one row was preempted](underestimated-result-was-preempted.md)
 - [A resumed export lost rows](resumed-export-lost-rows.md)
 - [A reused request id restored deleted rows, or skipped new files](reused-request-id.md)
 - [A rolling upgrade stored rows twice](mixed-release-changes.md)
+- [A rounded quotient made a date one day early](rounded-interval-factor.md)
+- [A running worker does not restore deleted metadata](emptied-worker-keeps-no-manifests.md)
 - [A second cluster was founded by accident](second-cluster-founded-by-accident.md)
 - [A short regular expression exhausted the heap](regex-size.md)
 - [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
 - [A string filter made a lookup join UNSUPPORTED](string-filter-scanned-lookup-table.md)
 - [A substitute with the last copy was drained](drain-ignored-hung-substitute.md)
+- [A suspended sort lost its space to younger queries](suspended-sort-lost-its-space.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
 - [A truncated page looked complete](truncated-http-pages.md)
 - [A wide import exceeded `node.memory`](wide-import-exceeded-node-memory.md)
 - [A worker that was added to a backup replaced the running catalog](added-voter-of-a-copy-replaced-catalog.md)
 - [A worker that was cut off from its peers delayed deletes and failed queries](worker-cut-off-from-peers.md)
 - [A worker without free inodes blocked a repair](worker-without-inodes-blocks-repair.md)
+- [Added sorts blocked a client that read several results in turn](added-sorts-blocked-open-results.md)
 - [Admitted queries failed because others spilled](spills-failed-admitted-queries.md)
 - [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)
+- [An append just after an unmount wrote below the mount point](append-after-unmount.md)
 - [An import of many wide files ended its worker](many-wide-files-end-worker.md)
 - [An import omitted the extra file of an absent worker](absent-worker-extra-file-omitted.md)
 - [An import that filled the disks disabled the catalog](full-disks-disable-catalog.md)
+- [An import that uses the last inodes disables changes](import-exhausts-inodes.md)
 - [An inferred PostgreSQL parameter became a DOUBLE](inferred-parameter-became-double.md)
+- [An infinite bound was not a valid numeric](non-finite-numeric-parameter.md)
 - [Bound values changed on their way to the planner](bound-values-changed.md)
 - [Checks that had become weaker](relaxed-checks.md)
 - [Constant group keys, and `count(DISTINCT t.*)`](group-key-and-distinct-row-answers.md)
+- [Cost of the fixes](cost-of-the-fixes.md)
 - [Documented wrong values of Flight JDBC and CSV](ambiguous-client-values.md)
+- [EXPLAIN ANALYZE of a LIMIT failed beside a worker with slow links](explain-analyze-of-an-unstarted-worker.md)
 - [Each subquery took a thread](thread-for-each-subquery.md)
 - [Eight small faults of the protocols and the shell](protocol-and-shell-cases.md)
 - [Errors of deleted queries exhausted the heap](deleted-query-errors-exhausted-heap.md)
@@ -100,6 +111,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Large `IN` and `EXISTS` were not partitioned](existence-joins-were-not-partitioned.md)
 - [Large lookup rows exceeded the memory limit](large-lookup-rows.md)
 - [Lookup keys were altered or refused, and NOT IN trusted an estimate](lookup-keys-of-other-types.md)
+- [Lookup queries failed on rows and columns that they exclude](lookup-evaluated-excluded-rows.md)
 - [Lookups failed for another query's key, or for a sample](lookups-failed-by-other-keys.md)
 - [Losing a rack just after a commit](rack-lost-after-commit.md)
 - [Metadata with a valid checksum could exhaust the heap or throw NullPointerException](malformed-metadata.md)
@@ -133,6 +145,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The repair of racks filled a disk again and again](rack-repair-repeated-forever.md)
 - [The repair of racks ignored the repair rate](rack-repair-ignores-rate.md)
 - [The sample of a range sort had no limit in bytes](unbounded-range-sample.md)
+- [The sort for resumption failed streamed results](added-sort-failed-streamed-results.md)
 - [Three commands destroyed a user's files](commands-destroyed-user-files.md)
 - [Two equal DOUBLE sums in one query differed](reproducible-sums.md)
 - [Two processes with one id](duplicate-node-ids.md)

@@ -129,7 +129,7 @@ final class AppendIdentity {
         NONE,
         PARTIAL,
         ALL,
-        /** All, but none has rows: either a reload, or a repeat without the files of a drained worker. */
+        /** All, but some have no rows: either a reload, or a repeat without the files of a drained worker. */
         DELETED
     }
 
@@ -152,9 +152,9 @@ final class AppendIdentity {
         if (storedCount < fields.size()) {
             return Overlap.PARTIAL;
         }
-        return table.streamRequestIds("").anyMatch(tag -> fields.contains(getField(tag, FILE_FIELD)))
-                ? Overlap.ALL
-                : Overlap.DELETED;
+        Set<String> fieldsWithRows =
+                table.streamRequestIds("").map(tag -> getField(tag, FILE_FIELD)).collect(Collectors.toSet());
+        return fieldsWithRows.containsAll(fields) ? Overlap.ALL : Overlap.DELETED;
     }
 
     private String computeFileField(List<String> sourceIds) {

@@ -40,9 +40,6 @@ import java.util.function.UnaryOperator;
 final class PlacementWriter {
     private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
 
-    /** A rack repair assigns no further file to a worker beyond this, so that its rate-limited copies are committed in batches. */
-    private static final long RACK_REPAIR_BATCH_BYTES = 1 << 30;
-
     /** Is given the files in table order. */
     private interface Placement {
         List<String> selectWorkers(Manifest.Entry entry);
@@ -71,7 +68,7 @@ final class PlacementWriter {
 
     /** See {@link WorkerAdministration#ADD_WORKER}. A file without a live copy keeps its workers. */
     WorkerShare addWorker(String workerId, CatalogChange change) throws IOException {
-        reassignFiles(change, false, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), ring -> {
+        reassignFiles(change, drainedIds -> Sets.difference(drainedIds, Set.of(workerId)), ring -> {
             if (!ring.containsWorker(workerId)) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_REQUEST,
@@ -110,12 +107,11 @@ final class PlacementWriter {
 
     /** Gives a second rack to the files that were stored while only one was connected. Their first copies stay. */
     void spreadOverRacks(CatalogChange change) throws IOException {
-        reassignFiles(change, true, UnaryOperator.identity(), this::createRackRepair);
+        reassignFiles(change, UnaryOperator.identity(), this::createRackRepair);
     }
 
     /** One repair takes at most half of a worker's available space, because one failed copy discards all others. */
     private Placement createRackRepair(CopySets ring) {
-        Map<String, Long> batchBytesByWorkerId = new HashMap<>();
         Map<String, Long> remainingBytesByWorkerId = new HashMap<>();
         holdings.listWorkers()
                 .forEach(worker -> remainingBytesByWorkerId.put(
@@ -133,10 +129,7 @@ final class PlacementWriter {
                 List<String> targetIds = workerIds.stream()
                         .filter(id -> !assignedIds.contains(id))
                         .toList();
-                if (targetIds.stream()
-                        .allMatch(id -> remainingBytesByWorkerId.getOrDefault(id, 0L) >= copyBytes
-                                && batchBytesByWorkerId.getOrDefault(id, 0L) < RACK_REPAIR_BATCH_BYTES)) {
-                    targetIds.forEach(id -> batchBytesByWorkerId.merge(id, copyBytes, Long::sum));
+                if (targetIds.stream().allMatch(id -> remainingBytesByWorkerId.getOrDefault(id, 0L) >= copyBytes)) {
                     targetIds.forEach(id -> remainingBytesByWorkerId.merge(id, -copyBytes, Long::sum));
                     return workerIds;
                 }
@@ -191,7 +184,6 @@ final class PlacementWriter {
                 change.readLatestTables().getState().drainedWorkerIds().contains(workerId);
         reassignFiles(
                 change,
-                false,
                 drainedIds -> Sets.union(drainedIds, Set.of(workerId)),
                 ring -> createEvacuation(workerId, isDrained, ring));
     }
@@ -229,7 +221,6 @@ final class PlacementWriter {
     /** Moves the files as a placement on the eligible workers says, and publishes any change. */
     private void reassignFiles(
             CatalogChange change,
-            boolean isRateLimited,
             UnaryOperator<Set<String>> updateDrainedIds,
             Function<CopySets, Placement> createPlacement)
             throws IOException {
@@ -245,8 +236,7 @@ final class PlacementWriter {
                                     base,
                                     createPlacement.apply(Holdings.createRing(targets)),
                                     targets,
-                                    completedCopies,
-                                    isRateLimited)));
+                                    completedCopies)));
             boolean isUnchanged =
                     manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
             if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {
@@ -293,11 +283,7 @@ final class PlacementWriter {
 
     /** Returns the manifests that change. It skips {@code completedCopies}, so that a repetition can finish between two appends. */
     private Collection<Manifest> copyMovedFiles(
-            TableSet tables,
-            Placement placement,
-            List<Worker> workers,
-            Set<Copy> completedCopies,
-            boolean isRateLimited) {
+            TableSet tables, Placement placement, List<Worker> workers, Set<Copy> completedCopies) {
         List<Manifest> changedManifests = new ArrayList<>();
         List<Manifest.Entry> copies = new ArrayList<>();
         for (Manifest manifest : tables.listManifests()) {
@@ -328,7 +314,7 @@ final class PlacementWriter {
                         .map(Worker::connection)
                         .toList());
         copies.removeIf(entry -> completedCopies.contains(describeCopy.apply(entry)));
-        workerCalls.copyFiles(copies, workers, holdings::listSources, isRateLimited);
+        workerCalls.copyFiles(copies, workers, holdings::listSources);
         copies.forEach(entry -> completedCopies.add(describeCopy.apply(entry)));
         return changedManifests;
     }

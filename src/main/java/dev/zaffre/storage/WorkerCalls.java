@@ -119,7 +119,7 @@ final class WorkerCalls {
             requireWorkers(entry.workerIds().size(), workers.size());
             assigned.add(entry.withWorkerIds(rebalancer.replaceWorkers(entry.workerIds())));
         }
-        copyFiles(assigned, workers, listSources, false);
+        copyFiles(assigned, workers, listSources);
         return assigned;
     }
 
@@ -167,11 +167,7 @@ final class WorkerCalls {
     }
 
     /** Blocks until each of {@code workers} has stored the files that {@code entries} assign to it. */
-    void copyFiles(
-            List<Manifest.Entry> entries,
-            List<Worker> workers,
-            LongFunction<List<NodeAddress>> listSources,
-            boolean isRateLimited) {
+    void copyFiles(List<Manifest.Entry> entries, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
         Map<String, List<FileCopy>> copiesByWorkerId = new HashMap<>();
         for (Manifest.Entry entry : entries) {
             FileCopy copy = new FileCopy(entry.fileId(), listSources.apply(entry.fileId()));
@@ -185,7 +181,7 @@ final class WorkerCalls {
                         .filter(worker -> copiesByWorkerId.containsKey(worker.id()))
                         .toList(),
                 StorageMessages.COPY_FILES,
-                worker -> new FileCopies(copiesByWorkerId.getOrDefault(worker.id(), List.of()), isRateLimited));
+                worker -> new FileCopies(copiesByWorkerId.getOrDefault(worker.id(), List.of())));
     }
 
     /** Calls every worker at once. Throws the first failure, with the worker's id, after every call has ended. */

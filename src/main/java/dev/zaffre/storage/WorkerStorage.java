@@ -148,7 +148,7 @@ public final class WorkerStorage implements AutoCloseable {
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
         handlers.register(StorageMessages.COUNT_QUERIES, (_, _) -> new QueryCount(reconciler.countQueries()));
         handlers.register(StorageMessages.COPY_FILES, (_, request) -> {
-            reconciler.copyFiles(request.copies(), request.isRateLimited());
+            reconciler.copyFiles(request.copies());
             return Empty.INSTANCE;
         });
         handlers.register(ShardImport.IMPORT_DIRECTORY, (_, request) -> {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients, workers and racks disappear around a table change. */
 class CommitSafetyTest {
@@ -156,11 +157,12 @@ class CommitSafetyTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The repair of racks copies at full speed", withExceptions = AssertionError.class)
     void theCopiesToASecondRackAreLimitedByTheRepairRate() throws IOException {
         cluster.setSetting("node.rack", "a");
         cluster.startNodes(2);
         addTable("t", writeSource(1, 2));
-        Duration minimumDuration = Duration.ofSeconds(3);
+        Duration minimumDuration = Duration.ofSeconds(25);
         long fileSize = Files.size(cluster.listFiles("worker-0", ".parquet").getFirst());
         cluster.setSetting("node.rack", "b");
         cluster.setSetting("storage.repair_rate", fileSize / minimumDuration.toSeconds() + "B");

@@ -5,6 +5,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Append;
@@ -160,6 +161,20 @@ class RowChangeTest {
     }
 
     @Test
+    void aReloadOfSeveralAppendsWithADeletedFileIsNoRepeat() {
+        for (int index = 0; index < 3; index++) {
+            writeSource("worker-" + index + "/load/week=1", selectIds(800 + index, 801 + index));
+            writeSource("worker-" + index + "/load/week=2", selectIds(900 + index, 901 + index));
+        }
+        append(new Source("load/week=1", true, 0), null, null);
+        append(new Source("load/week=2", true, 0), null, null);
+        delete("id = 800");
+
+        assertThatThrownBy(() -> append(new Source("load", true, 0), null, null))
+                .hasMessageContaining("as part of another set of files");
+    }
+
+    @Test
     void anAppendOnTheWorkersIsRecognizedByItsDeletedFilesWhileItHasRows() {
         for (int index = 0; index < 3; index++) {
             writeSource("worker-" + index + "/plain", selectIds(600 + index, 601 + index));
@@ -175,7 +190,9 @@ class RowChangeTest {
         cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerAdministration.WorkerChange("worker-2"));
         cluster.stopNode("worker-2");
 
-        assertThatThrownBy(() -> append(plain, null, null)).hasMessageContaining("--request-id");
+        assertThatThrownBy(() -> append(plain, null, null))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST)
+                .hasMessageContaining("as part of another set of files");
         assertThatThrownBy(() -> append(replacing, "id >= 700", null)).hasMessageContaining("already appended");
         delete("id = 602");
         assertThat(append(plain, null, null)).isEqualTo(new RowCounts(2, 0, false));

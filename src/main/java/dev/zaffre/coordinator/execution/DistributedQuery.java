@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.execution;
 
 import static dev.zaffre.common.Units.toMillis;
 
+import com.google.common.base.Suppliers;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
@@ -11,11 +12,13 @@ import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.PreparedQuery.Statistics;
 import dev.zaffre.coordinator.query.QueryProgress;
+import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanOutline;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.MetadataStatements;
 import dev.zaffre.storage.TableSnapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +34,9 @@ import org.slf4j.LoggerFactory;
 final class DistributedQuery implements PreparedQuery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQuery.class);
     private static final int MAX_ANALYSIS_RUN_COUNT = 4;
+
+    /** A query that waits for space for longer runs without the sorts that only make it resumable. */
+    private static final Duration MAX_ADDED_SORT_WAIT = Duration.ofSeconds(1);
 
     /** {@code fallbackPlanner} plans the statement again, for the same tables. */
     record PinnedPlan(
@@ -145,8 +151,17 @@ final class DistributedQuery implements PreparedQuery {
     /** Runs the plan, and then each distinct {@link PlanFallback} while they do not fit and no row is delivered. */
     private void runWithFallback(ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {
         ZaffreException failure;
+        Supplier<Boolean> hasAddedSorts = Suppliers.memoize(() -> !plan.ordered()
+                && countMerges(plan) > 0
+                && countMerges(plan) > countMerges(awaitFallbackPlan(PlanFallback.UNSORTED)));
         try {
-            execution.run(createTarget.apply(plan));
+            execution.run(createTarget.apply(plan), waitTime -> {
+                if (waitTime.compareTo(MAX_ADDED_SORT_WAIT) > 0 && hasAddedSorts.get() && writer.tryReset()) {
+                    throw new ZaffreException(
+                            ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                            "Other queries hold the space that sorting the result needs");
+                }
+            });
             return;
         } catch (ZaffreException e) {
             failure = e;
@@ -168,6 +183,12 @@ final class DistributedQuery implements PreparedQuery {
             }
         }
         throw failure;
+    }
+
+    private static long countMerges(QueryPlan queryPlan) {
+        return queryPlan.fragments().stream()
+                .filter(fragment -> fragment.output() instanceof Output.Merge)
+                .count();
     }
 
     private void rerunPlan(QueryPlan nextPlan, ResultTarget target) {

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,11 @@ final class PlanExecution {
 
     /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
     void run(ResultTarget target) {
+        run(target, _ -> {});
+    }
+
+    /** After each rejection, {@code rejectionListener} gets the time since the first one. It may throw to end the stage. */
+    void run(ResultTarget target, Consumer<Duration> rejectionListener) {
         try {
             for (State state = State.AWAITING_IMAGES; state != State.FINISHED; ) {
                 scope.checkCancellation();
@@ -157,7 +163,7 @@ final class PlanExecution {
                     case AWAITING_IMAGES -> awaitImages();
                     case SAMPLING -> sampleNextRange();
                     case RUNNING -> runPlan(target);
-                    case BACKING_OFF -> backOff(target);
+                    case BACKING_OFF -> backOff(target, rejectionListener);
                     case SUSPENDED -> suspendUntilAwaited(target);
                     case FINISHED -> State.FINISHED;
                 };
@@ -216,7 +222,7 @@ final class PlanExecution {
         return next == State.FINISHED && runsPrefix ? State.RUNNING : next;
     }
 
-    private State backOff(ResultTarget target) {
+    private State backOff(ResultTarget target, Consumer<Duration> rejectionListener) {
         scope.countRetry();
         target.prepareRetry();
         remainingSplits = listRemainingSplits(target);
@@ -226,6 +232,7 @@ final class PlanExecution {
             if (!memoryWait.isRunning()) {
                 memoryWait.start();
             }
+            rejectionListener.accept(memoryWait.elapsed());
             // The rejection of a suspended query whose client is still idle must not suspend other queries.
             if (!wasSuspended || target.isAwaited()) {
                 services.memoryShortage()

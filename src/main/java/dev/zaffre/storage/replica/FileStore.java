@@ -148,10 +148,7 @@ public final class FileStore {
                 file.verifyBlocks(offset, Payloads.asSegment(bytes));
                 FileChannels.writeFully(channel, bytes.nioBuffer());
                 long minimumNanos = (long) (1e9 * (double) channel.size() / (double) bytesPerSecond);
-                while (System.nanoTime() - startNanos < minimumNanos
-                        && !Thread.currentThread().isInterrupted()) {
-                    LockSupport.parkNanos(startNanos + minimumNanos - System.nanoTime());
-                }
+                LockSupport.parkNanos(startNanos + minimumNanos - System.nanoTime());
             });
             if (channel.size() != file.size()) {
                 throw new IOException("received " + channel.size() + " of the " + file.size() + " bytes");

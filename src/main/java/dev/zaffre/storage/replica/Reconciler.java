@@ -135,10 +135,7 @@ public final class Reconciler {
     }
 
     /** Blocks until the files are stored durably, and the coordinators that respond know it. */
-    public void copyFiles(List<FileCopy> copies, boolean isRateLimited) throws IOException {
-        long bytesPerSecond = isRateLimited
-                ? Math.ceilDiv(repairRate, Math.clamp(copies.size(), 1, CONCURRENT_COPY_COUNT))
-                : UNLIMITED_RATE;
+    public void copyFiles(List<FileCopy> copies) throws IOException {
         // The fewer the files, the less it costs the coordinator to choose another worker.
         long deadlineNanos = System.nanoTime()
                 + FileTransfer.TIMEOUT
@@ -152,7 +149,7 @@ public final class Reconciler {
                     .map(copy -> CompletableFuture.runAsync(
                             () -> {
                                 if (firstFailure.get() == null) {
-                                    copyWithRetries(copy, deadlineNanos, bytesPerSecond)
+                                    copyWithRetries(copy, deadlineNanos)
                                             .ifPresent(e -> firstFailure.compareAndSet(null, e));
                                 }
                             },
@@ -284,13 +281,13 @@ public final class Reconciler {
     }
 
     /** No later round repeats a copy of a table change, and one slow source among many must not fail the change. */
-    private Optional<IOException> copyWithRetries(FileCopy copy, long deadlineNanos, long bytesPerSecond) {
-        Optional<IOException> failure = tryCopyFile(copy, bytesPerSecond);
+    private Optional<IOException> copyWithRetries(FileCopy copy, long deadlineNanos) {
+        Optional<IOException> failure = tryCopyFile(copy, UNLIMITED_RATE);
         for (int retry = 0;
                 retry < COPY_RETRY_COUNT && failure.isPresent() && System.nanoTime() - deadlineNanos < 0;
                 retry++) {
             LockSupport.parkNanos(COPY_RETRY_DELAY.toNanos());
-            failure = tryCopyFile(copy, bytesPerSecond);
+            failure = tryCopyFile(copy, UNLIMITED_RATE);
         }
         return failure;
     }

@@ -9,7 +9,6 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.RequestType;
-import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -102,8 +101,7 @@ public final class StorageMessages {
     public record FileCopy(long fileId, List<NodeAddress> sources) {}
 
     /** The files that a table change assigns to one worker. */
-    public record FileCopies(
-            List<FileCopy> copies, @Ignorable boolean isRateLimited) {}
+    public record FileCopies(List<FileCopy> copies) {}
 
     /** The request of {@link #SAMPLE_SPLITS}. */
     public record SampleRequest(List<Manifest.SplitKey> keys, List<Column> columns) {}
