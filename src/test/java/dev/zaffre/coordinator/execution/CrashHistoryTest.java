@@ -61,6 +61,17 @@ class CrashHistoryTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Any loss during an isolated attempt is attributed to it",
+            withExceptions = FinalFailure.class)
+    void lossesWithinTenSecondsFailNoStage() {
+        endWorker("worker-0", RUN_TIME);
+        endWorker("worker-1", RUN_TIME);
+
+        assertThat(endWorker("worker-2", RUN_TIME)).isPositive();
+    }
+
+    @Test
     void aSuspectThatOutlastsItsTurnSurvivesAnotherLoss() {
         endWorker("worker-0", RUN_TIME);
         Duration isolationTime = endWorker("worker-1", RUN_TIME);
