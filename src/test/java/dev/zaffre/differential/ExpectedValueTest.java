@@ -170,6 +170,13 @@ class ExpectedValueTest {
     }
 
     @Test
+    @ExpectedToFail("A decimal quotient keeps only 10 places, also after its cast to DOUBLE")
+    void castQuotientIsAnExactIntervalFactor() throws IOException {
+        statementReturnsTrue("SELECT (DATE '2026-01-01' + w * INTERVAL '7 days')::date = DATE '2026-01-03'"
+                + " FROM (SELECT (n / 7.0)::float8 AS w FROM generate_series(2, 2) g(n)) s");
+    }
+
+    @Test
     @ExpectedToFail("A reference to a correlated WITH query in a nested subquery draws its own random values")
     void referencesToACorrelatedRandomWithQueryAgree() throws IOException {
         statementReturnsTrue(

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Binds the same values through pgjdbc here and in PostgreSQL, and compares the inferred types and the rows. */
 @EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
@@ -219,6 +220,15 @@ class ParameterDifferentialTest {
     void anOffsetAppliesBesideAnInstantOfADerivedTable(String query) throws SQLException {
         assertRows(
                 "SELECT count(*) FROM (" + query + ") s WHERE x < ?", Timestamp.from(NOON_IN_NEW_YORK), List.of("17"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The result of an aggregate is not known to be an instant",
+            withExceptions = AssertionError.class)
+    void anOffsetAppliesBesideAnAggregatedInstant() throws SQLException {
+        anOffsetAppliesBesideAnInstantOfADerivedTable(
+                "SELECT max(to_timestamp(1767225600 + id * 3600)) AS x FROM sample GROUP BY id");
     }
 
     @Test

@@ -149,6 +149,14 @@ class RepeatedLookupTest {
     }
 
     @Test
+    @ExpectedToFail("A snapshot computes every column below its sort or aggregation")
+    void excludedColumnsBelowASortAreNotEvaluated() throws IOException {
+        everyEvaluationSeesTheSameThreeRows(
+                "WITH t AS (SELECT score, count(*) AS n, 1 / sum(score) AS ratio FROM orders JOIN profile USING (id) GROUP BY 1 ORDER BY 1)"
+                        + " SELECT count(*) FROM t WHERE n = (SELECT max(n) FROM t)");
+    }
+
+    @Test
     void randomValuesAboveASnapshotAgree() throws IOException {
         everyEvaluationSeesTheSameThreeRows(
                 "WITH t AS (SELECT score, random() / count(*) AS r FROM orders JOIN profile USING (id) GROUP BY 1)"
