@@ -73,11 +73,13 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A substitute with the last copy was drained](drain-ignored-hung-substitute.md)
 - [A suspended sort lost its space to younger queries](suspended-sort-lost-its-space.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
+- [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)
 - [A truncated page looked complete](truncated-http-pages.md)
 - [A wide import exceeded `node.memory`](wide-import-exceeded-node-memory.md)
 - [A worker that was added to a backup replaced the running catalog](added-voter-of-a-copy-replaced-catalog.md)
 - [A worker that was cut off from its peers delayed deletes and failed queries](worker-cut-off-from-peers.md)
 - [A worker without free inodes blocked a repair](worker-without-inodes-blocks-repair.md)
+- [ADBC listed no tables](adbc-listed-no-tables.md)
 - [Added sorts blocked a client that read several results in turn](added-sorts-blocked-open-results.md)
 - [Admitted queries failed because others spilled](spills-failed-admitted-queries.md)
 - [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)

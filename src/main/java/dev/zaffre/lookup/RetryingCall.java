@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -14,6 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -64,6 +66,9 @@ final class RetryingCall<T> {
     private final LongSupplier startNanos;
     private final Function<Duration, CompletableFuture<T>> attempt;
     private final CompletableFuture<T> result = new CompletableFuture<>();
+
+    /** The last error other than a timeout. An attempt that starts near the deadline times out whatever the cause. */
+    private volatile String storeError = "";
 
     private RetryingCall(
             Policy policy,
@@ -151,6 +156,9 @@ final class RetryingCall<T> {
     }
 
     private void handleFailure(ZaffreException failure, long backoffNanos) {
+        if (!(Throwables.getRootCause(failure) instanceof TimeoutException)) {
+            storeError = String.valueOf(failure.getMessage());
+        }
         ErrorCode code = failure.getCode();
         long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
         if (code == ErrorCode.MEMORY_LIMIT_EXCEEDED) {
@@ -191,8 +199,9 @@ final class RetryingCall<T> {
     }
 
     private void failWithTimeout(String lastError) {
+        String reason = lastError.contains(storeError) ? lastError : lastError + "; before that: " + storeError;
         fail("The lookup store did not answer within lookup.timeout (%d ms): %s"
-                .formatted(policy.timeout().toMillis(), lastError));
+                .formatted(policy.timeout().toMillis(), reason));
     }
 
     private void fail(String message) {

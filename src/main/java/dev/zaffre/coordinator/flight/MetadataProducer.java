@@ -114,7 +114,8 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
 
     @Override
     public void getStreamCatalogs(CallContext context, ServerStreamListener listener) {
-        sendRows(Schemas.GET_CATALOGS_SCHEMA, Stream.empty(), listener);
+        // The empty name means no catalog. Without this row, ADBC's Java driver lists no schema and no table.
+        sendRows(Schemas.GET_CATALOGS_SCHEMA, Stream.of(Map.of("catalog_name", "")), listener);
     }
 
     @Override

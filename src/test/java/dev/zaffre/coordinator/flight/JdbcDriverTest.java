@@ -324,6 +324,7 @@ class JdbcDriverTest {
     void tablesAreInThePublicSchema() throws SQLException {
         DatabaseMetaData metadata = connection.getMetaData();
 
+        assertThat(readColumns(metadata.getCatalogs(), "TABLE_CAT")).containsExactly("");
         assertThat(readColumns(metadata.getSchemas(), "TABLE_SCHEM")).containsExactly("public");
         assertThat(readRows(metadata.getSchemas(null, "other"))).isEmpty();
         assertThat(readColumns(metadata.getTables(null, "public", "store", null), "TABLE_SCHEM", "TABLE_NAME"))
