@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.List;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the binders of one query share. */
@@ -42,6 +44,9 @@ final class BindContext {
     /** In a correlated subquery, a random value of the outer row, from which each call of {@code random} derives its own. */
     @Nullable
     Expression outerRowSeed;
+
+    /** The {@link #outerRowSeed} of each query around the current subquery, outermost first. */
+    final List<@Nullable Expression> enclosingSeeds = new ArrayList<>();
 
     /** The merged columns of USING that need a cast to the common type of their two sides. */
     final Map<Operation.MergedColumn, TypeName> mergedColumnTypes = new HashMap<>();

@@ -457,14 +457,14 @@ final class ExpressionBinder {
             context.extractedFields.addParameter(
                     subquery.parameterIndexes().get(i), getOperands(node).get(i), fields);
         }
-        Expression enclosingSeed = context.outerRowSeed;
+        context.enclosingSeeds.add(context.outerRowSeed);
         context.outerRowSeed = subquery.isRandomForEachRow()
                 ? subqueries.drawRandomValue(
                         subquery.lineNumber(), fields, List.of(subqueries.findInputIndex(Relations.findIds(arguments))))
                 : null;
         RelationBinder binder = new RelationBinder(context);
         BoundRelation query = binder.bindRoot(subquery.query());
-        context.outerRowSeed = enclosingSeed;
+        context.outerRowSeed = context.enclosingSeeds.removeLast();
         context.extractedFields.addSubquery(
                 subquery.lineNumber(), query.fields().getFirst());
         return binder.makeCopiesAgree(query, subquery.lineNumber()).removeOrder();

@@ -136,16 +136,22 @@ public final class RelationBinder {
         };
     }
 
+    /** Each reference derives its random values from the outer row of the definition, however deeply it is nested. */
     private BoundRelation bindWithQuery(RelNode query, Operation.WithReference reference) {
-        BoundRelation bound = reference.isIndependentOfOuterRow() ? bindUncorrelated(query) : bindNode(query);
+        int depth = reference.correlationDepth();
+        BoundRelation bound = depth < context.enclosingSeeds.size() ? bindSeeded(query, context.enclosingSeeds.get(depth)) : bindNode(query);
         return makeCopiesAgree(
                 context.withSnapshots.replaceReference(context, bound, reference.lineNumber()), reference.lineNumber());
     }
 
     /** Binds {@code query} with the same random values for all rows of the enclosing query. */
     private BoundRelation bindUncorrelated(RelNode query) {
+        return bindSeeded(query, null);
+    }
+
+    private BoundRelation bindSeeded(RelNode query, @Nullable Expression outerRowSeed) {
         Expression enclosingSeed = context.outerRowSeed;
-        context.outerRowSeed = null;
+        context.outerRowSeed = outerRowSeed;
         BoundRelation bound = bindNode(query);
         context.outerRowSeed = enclosingSeed;
         return bound;

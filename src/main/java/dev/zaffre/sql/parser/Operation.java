@@ -83,8 +83,12 @@ public sealed interface Operation {
     record Subquery(RelRoot query, List<Integer> parameterIndexes, int lineNumber, boolean isRandomForEachRow)
             implements Operation {}
 
-    /** The condition of a filter that keeps every row, and marks its input as a copy of the WITH query at {@code lineNumber}. */
-    record WithReference(int lineNumber, boolean isIndependentOfOuterRow) implements Operation {}
+    /**
+     * The condition of a filter that keeps every row, and marks its input as a copy of the WITH query at {@code lineNumber}.
+     *
+     * @param correlationDepth the number of subqueries around the definition, or 0 if it reads no outer column
+     */
+    record WithReference(int lineNumber, int correlationDepth) implements Operation {}
 
     /** The equality of the column {@code name} of USING or NATURAL. The merged column is the first operand. */
     record MergedColumn(String name, int lineNumber) implements Operation {}

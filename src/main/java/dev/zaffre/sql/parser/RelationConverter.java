@@ -162,8 +162,7 @@ final class RelationConverter extends SqlToRelConverter {
             copiedLineNumbers.add(lineNumber);
             Operation reference = new Operation.WithReference(
                     lineNumber,
-                    depthsByLineNumber.getOrDefault(lineNumber, 0) < outerBlocks.size()
-                            || countArguments() == earlierArgumentCount);
+                    countArguments() == earlierArgumentCount ? 0 : depthsByLineNumber.getOrDefault(lineNumber, 0));
             block.setRoot(addMarker(requireNonNull(block.root), reference), true);
         }
     }
