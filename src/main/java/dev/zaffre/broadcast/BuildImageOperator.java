@@ -74,8 +74,10 @@ final class BuildImageOperator implements Operator {
         } else {
             table.append(batch);
         }
-        checkSize(BroadcastSettings.MAX_SIZE.key(), maxSize);
-        if (!request.shared()) {
+        if (request.shared()) {
+            checkSize(BroadcastSettings.MAX_SIZE.key(), maxSize);
+        } else if (!request.imageId().startsWith(SectionId.SNAPSHOT_PREFIX)) {
+            checkSize(BroadcastSettings.MAX_SIZE.key(), maxSize);
             checkSize("worker.memory_limit", context.getMemory().getPool().getLimit());
         }
         // The buffers may be twice their content, and must leave room for the rest of the task.

@@ -20,27 +20,31 @@ import java.util.stream.Stream;
 
 /** An image whose sections are references into the worker's cache. */
 final class CachedImage implements ImageHandle {
+    /** A snapshot above this fraction of {@code worker.memory_limit} is read from its files. */
+    private static final int RESIDENT_SNAPSHOT_DIVISOR = 8;
+
     private final List<SectionCache.Reference> references = new ArrayList<>();
     private final CompletableFuture<Image> image;
     private final QueryMemory queryMemory;
     private final List<SectionId> reservedIds;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    /** Starts to load the index and the columns in {@code columnIndexes}. Those of a subquery must fit in {@code queryMemory}. */
+    /** Starts to load the index and the columns in {@code columnIndexes}. Those of a subquery, except a large snapshot, must fit in {@code queryMemory}. */
     CachedImage(SectionCache cache, ImageDescriptor descriptor, BitSet columnIndexes, QueryMemory queryMemory) {
         SectionDescriptor index = descriptor.index();
         this.queryMemory = queryMemory;
+        MemoryPool queryPool = queryMemory.getContext().getPool();
+        boolean readsFiles = isLargeSnapshot(descriptor, queryPool);
         reservedIds = Stream.concat(Stream.of(index), columnIndexes.stream().mapToObj(descriptor.columns()::get))
                 .map(SectionDescriptor::id)
-                .filter(id -> !id.shared())
+                .filter(id -> !id.shared() && !readsFiles)
                 .toList();
         reservedIds.forEach(id -> queryMemory.reserveSharedBytes(id.getContentKey(), id.size()));
-        MemoryPool queryPool = queryMemory.getContext().getPool();
-        references.add(cache.acquire(index.id(), descriptor.getOrigin(index), queryPool));
+        references.add(cache.acquire(index.id(), descriptor.getOrigin(index), queryPool, readsFiles));
         Map<Integer, CompletableFuture<Object>> columnViews = new HashMap<>();
         columnIndexes.stream().forEach(columnIndex -> {
             SectionDescriptor column = descriptor.columns().get(columnIndex);
-            references.add(cache.acquire(column.id(), descriptor.getOrigin(column), queryPool));
+            references.add(cache.acquire(column.id(), descriptor.getOrigin(column), queryPool, readsFiles));
             columnViews.put(columnIndex, references.getLast().getView());
         });
         image = Futures.whenAllEnd(
@@ -51,6 +55,15 @@ final class CachedImage implements ImageHandle {
                             (columnIndex, view) -> columns.put(columnIndex, (ColumnSection) view.resultNow()));
                     return new Image((KeyIndex) references.getFirst().getView().resultNow(), columns);
                 });
+    }
+
+    private static boolean isLargeSnapshot(ImageDescriptor descriptor, MemoryPool queryPool) {
+        return !descriptor.index().id().shared()
+                && descriptor.getImageId().startsWith(SectionId.SNAPSHOT_PREFIX)
+                && descriptor.columns().stream()
+                                .mapToLong(column -> column.id().size())
+                                .sum()
+                        > queryPool.getLimit() / RESIDENT_SNAPSHOT_DIVISOR;
     }
 
     @Override

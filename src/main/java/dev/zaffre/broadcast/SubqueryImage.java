@@ -40,7 +40,7 @@ final class SubqueryImage {
     }
 
     private CompletableFuture<ImageDescriptor> build(List<LiveWorker> failedBuilders) {
-        String imageId = UUID.randomUUID().toString();
+        String imageId = (spec.isSnapshot() ? SectionId.SNAPSHOT_PREFIX : "") + UUID.randomUUID();
         LiveWorker builder = cluster.chooseBuilder(
                 Integer.toString(Math.floorMod(imageId.hashCode(), MAX_BUILDER_COUNT)), failedBuilders);
         List<String> sectionNames = IntStream.range(

@@ -4,8 +4,16 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 
 /** The failure of a request that would fail again. One of its keys may be the cause. */
-final class RefusedLookupException extends ZaffreException {
+public final class RefusedLookupException extends ZaffreException {
+    private static final String MESSAGE_PREFIX = "A lookup failed: ";
+
     RefusedLookupException(ZaffreException cause) {
-        super(ErrorCode.LOOKUP_FAILED, "A lookup failed: " + cause.getMessage());
+        super(ErrorCode.LOOKUP_FAILED, MESSAGE_PREFIX + cause.getMessage());
+    }
+
+    /** Distinguishes a refusal from a timeout on the coordinator, which receives only the code and message of {@code failure}. */
+    public static boolean isRefusal(ZaffreException failure) {
+        return failure.getCode() == ErrorCode.LOOKUP_FAILED
+                && String.valueOf(failure.getMessage()).contains(MESSAGE_PREFIX);
     }
 }

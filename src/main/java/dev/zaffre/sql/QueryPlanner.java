@@ -18,6 +18,7 @@ import dev.zaffre.sql.parser.Lexer;
 import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.ParameterType;
 import dev.zaffre.sql.parser.Parameters;
+import dev.zaffre.sql.parser.ParsedQuery;
 import dev.zaffre.sql.parser.QueryParser;
 import dev.zaffre.sql.parser.Token;
 import dev.zaffre.sql.physical.Fragmenter;
@@ -43,6 +44,7 @@ public final class QueryPlanner {
     private final Fragmenter.Options fragmenterOptions;
     private final int sharedImageRowLimit;
     private final int cacheSize;
+    private final boolean inlinesWithQueries;
     private volatile @Nullable Generation latestGeneration;
 
     public QueryPlanner(Catalog catalog, Configuration configuration) {
@@ -60,15 +62,21 @@ public final class QueryPlanner {
                         /* avoidsBroadcasts= */ false,
                         /* addsSorts= */ true),
                 configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
-                configuration.get(SqlSettings.CACHE_SIZE));
+                configuration.get(SqlSettings.CACHE_SIZE),
+                /* inlinesWithQueries= */ false);
     }
 
     private QueryPlanner(
-            Catalog catalog, Fragmenter.Options fragmenterOptions, int sharedImageRowLimit, int cacheSize) {
+            Catalog catalog,
+            Fragmenter.Options fragmenterOptions,
+            int sharedImageRowLimit,
+            int cacheSize,
+            boolean inlinesWithQueries) {
         this.catalog = catalog;
         this.fragmenterOptions = fragmenterOptions;
         this.sharedImageRowLimit = sharedImageRowLimit;
         this.cacheSize = cacheSize;
+        this.inlinesWithQueries = inlinesWithQueries;
     }
 
     /** Returns the heap that an execution of {@code plan} takes; a lower bound if that exceeds the whole heap. */
@@ -94,12 +102,20 @@ public final class QueryPlanner {
 
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
     public QueryPlan planWithPartitionedJoins(SqlStatement statement) {
-        return new QueryPlanner(catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0).plan(statement);
+        return new QueryPlanner(
+                        catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0, inlinesWithQueries)
+                .plan(statement);
     }
 
     /** Returns a planner that adds no sort for resumption, for after such a sort has exceeded the spill space. */
     public QueryPlanner omitAddedSorts() {
-        return new QueryPlanner(catalog, fragmenterOptions.omitAddedSorts(), sharedImageRowLimit, 0);
+        return new QueryPlanner(
+                catalog, fragmenterOptions.omitAddedSorts(), sharedImageRowLimit, 0, inlinesWithQueries);
+    }
+
+    /** Returns a planner that stores the result of no WITH query, for after computing such a result has failed. */
+    public QueryPlanner inlineWithQueries() {
+        return new QueryPlanner(catalog, fragmenterOptions, sharedImageRowLimit, 0, true);
     }
 
     public StatementDescription describe(String sql) {
@@ -170,8 +186,10 @@ public final class QueryPlanner {
         UniqueKeys uniqueKeys = new UniqueKeys(recorded);
         Estimator estimator =
                 new Estimator(recorded, columns, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts());
-        LogicalQuery query =
-                RelationBinder.bind(generation.parser().parse(tokens, parameters), columns, uniqueKeys, estimator);
+        ParsedQuery parsed = generation.parser().parse(tokens, parameters);
+        LogicalQuery query = inlinesWithQueries
+                ? RelationBinder.bindInlined(parsed, columns, uniqueKeys, estimator)
+                : RelationBinder.bind(parsed, columns, uniqueKeys, estimator);
         Relation optimized = Optimizer.optimize(query, columns, estimator, uniqueKeys);
         QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());

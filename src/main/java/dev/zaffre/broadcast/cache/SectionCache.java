@@ -46,6 +46,8 @@ public final class SectionCache implements AutoCloseable {
     /** Why a section is loaded. */
     public enum Purpose {
         QUERY,
+        /** A query reads it sequentially from its file, without a resident copy. */
+        SCAN,
         /** A build or a starting worker waits for it. */
         PREREQUISITE,
         /** Queries will need it later, so the load is throttled. */
@@ -121,7 +123,12 @@ public final class SectionCache implements AutoCloseable {
      * reserved its size, and {@code queryPool} accounts its dictionary.
      */
     public Reference acquire(SectionId id, SectionOrigin origin, MemoryPool queryPool) {
-        return addReference(id, origin, id.shared() ? sharedPool : queryPool, Purpose.QUERY);
+        return acquire(id, origin, queryPool, false);
+    }
+
+    /** With {@code readsFile}, the section gets no resident copy, so the caller need not reserve its size. */
+    public Reference acquire(SectionId id, SectionOrigin origin, MemoryPool queryPool, boolean readsFile) {
+        return addReference(id, origin, id.shared() ? sharedPool : queryPool, readsFile ? Purpose.SCAN : Purpose.QUERY);
     }
 
     /** Starts to load a shared section. Without an {@code origin}, it must be on this worker. */
@@ -160,7 +167,8 @@ public final class SectionCache implements AutoCloseable {
             section.lastUseMillis = System.currentTimeMillis();
         }
         if (section.view == null) {
-            boolean isResident = !id.shared() || id.size() <= limits.memoryBytes() - residentBytes;
+            boolean isResident =
+                    id.shared() ? id.size() <= limits.memoryBytes() - residentBytes : purpose != Purpose.SCAN;
             View view =
                     new View(new CompletableFuture<>(), pool.createContext(), isResident ? new ResidentCopy() : null);
             section.view = view;

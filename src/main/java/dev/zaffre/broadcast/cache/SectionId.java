@@ -29,6 +29,9 @@ public record SectionId(
         @Nullable Patch patch) {
     public static final String INDEX_NAME = "index";
 
+    /** Starts the image id of a snapshot, which no join probes, so that it may exceed the memory of a worker. */
+    public static final String SNAPSHOT_PREFIX = "snapshot-";
+
     private static final String PATCH_PREFIX = "patch of the ";
 
     /**

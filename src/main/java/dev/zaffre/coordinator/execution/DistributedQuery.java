@@ -148,7 +148,7 @@ final class DistributedQuery implements PreparedQuery {
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
     }
 
-    /** Runs the plan, and then each distinct {@link PlanFallback} while they do not fit and no row is delivered. */
+    /** Runs the plan, and then each distinct {@link PlanFallback} while they fail and no row is delivered. */
     private void runWithFallback(ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {
         ZaffreException failure;
         Supplier<Boolean> hasAddedSorts = Suppliers.memoize(() -> !plan.ordered()
@@ -167,18 +167,20 @@ final class DistributedQuery implements PreparedQuery {
             failure = e;
         }
         List<QueryPlan> failedPlans = new ArrayList<>(List.of(plan));
-        for (PlanFallback fallback : PlanFallback.values()) {
-            if (!fallback.handlesError(failure.getCode()) || !writer.tryReset()) {
-                break;
-            }
-            QueryPlan nextPlan = awaitFallbackPlan(fallback);
-            if (!failedPlans.contains(nextPlan)) {
-                try {
-                    rerunPlan(nextPlan, createTarget.apply(nextPlan));
-                    return;
-                } catch (ZaffreException e) {
-                    failure = e;
-                    failedPlans.add(nextPlan);
+        for (List<PlanFallback> sequence : PlanFallback.SEQUENCES) {
+            for (PlanFallback fallback : sequence) {
+                if (!fallback.handlesError(failure, plan) || !writer.tryReset()) {
+                    break;
+                }
+                QueryPlan nextPlan = awaitFallbackPlan(fallback);
+                if (!failedPlans.contains(nextPlan)) {
+                    try {
+                        rerunPlan(nextPlan, createTarget.apply(nextPlan));
+                        return;
+                    } catch (ZaffreException e) {
+                        failure = e;
+                        failedPlans.add(nextPlan);
+                    }
                 }
             }
         }

@@ -59,7 +59,7 @@ final class PlanImages {
         return collectDescriptors();
     }
 
-    private static boolean isSnapshot(ImageSpec spec) {
+    static boolean isSnapshot(ImageSpec spec) {
         return spec instanceof ImageSpec.QueryImage image && image.isSnapshot();
     }
 

@@ -86,6 +86,12 @@ public final class RelationBinder {
         return sizes.estimateByteCount(materialized) < inlinedByteCount ? materialized : inlined;
     }
 
+    /** Like {@link #bind}, but each reference to a WITH query evaluates only the rows and columns that it reads. */
+    public static LogicalQuery bindInlined(
+            ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys, Estimator estimator) {
+        return bindQuery(new BindContext(query, columns, uniqueKeys, estimator, new WithSnapshots(false)));
+    }
+
     private static LogicalQuery bindQuery(BindContext context) {
         ParsedQuery query = context.query;
         ColumnRegistry columns = context.columns;
@@ -139,7 +145,9 @@ public final class RelationBinder {
     /** Each reference derives its random values from the outer row of the definition, however deeply it is nested. */
     private BoundRelation bindWithQuery(RelNode query, Operation.WithReference reference) {
         int depth = reference.correlationDepth();
-        BoundRelation bound = depth < context.enclosingSeeds.size() ? bindSeeded(query, context.enclosingSeeds.get(depth)) : bindNode(query);
+        BoundRelation bound = depth < context.enclosingSeeds.size()
+                ? bindSeeded(query, context.enclosingSeeds.get(depth))
+                : bindNode(query);
         return makeCopiesAgree(
                 context.withSnapshots.replaceReference(context, bound, reference.lineNumber()), reference.lineNumber());
     }

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs queries whose plans repeat a lookup, while one of the rows keeps changing. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -115,11 +114,16 @@ class RepeatedLookupTest {
         everyEvaluationSeesTheSameThreeRows(sql);
     }
 
-    @Test
-    @ExpectedToFail("The looked-up rows of a WITH query that neither aggregates nor limits them must fit one image")
-    void aLargeWithQueryOverManyKeysFinishes() throws IOException {
-        everyEvaluationSeesTheSameThreeRows("WITH t AS (SELECT score FROM orders LEFT JOIN profile USING (id))"
-                + " SELECT count(*) FROM t WHERE score <= (SELECT max(score) FROM t)");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH t AS (SELECT score FROM orders LEFT JOIN profile USING (id))"
+                        + " SELECT count(*) FROM t WHERE score <= (SELECT max(score) FROM t)",
+                "SELECT count(*) FROM orders LEFT JOIN profile p USING (id)"
+                        + " WHERE (SELECT count(*) FROM sales WHERE id = 0 AND id < p.score + 2) = 1"
+            })
+    void aLargeWithQueryOverManyKeysFinishes(String sql) throws IOException {
+        everyEvaluationSeesTheSameThreeRows(sql);
     }
 
     @ParameterizedTest
@@ -148,12 +152,18 @@ class RepeatedLookupTest {
         everyEvaluationSeesTheSameThreeRows(sql);
     }
 
-    @Test
-    @ExpectedToFail("A snapshot computes every column below its sort or aggregation")
-    void excludedColumnsBelowASortAreNotEvaluated() throws IOException {
-        everyEvaluationSeesTheSameThreeRows(
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "WITH t AS (SELECT score, count(*) AS n, 1 / sum(score) AS ratio FROM orders JOIN profile USING (id) GROUP BY 1 ORDER BY 1)"
-                        + " SELECT count(*) FROM t WHERE n = (SELECT max(n) FROM t)");
+                        + " SELECT count(*) FROM t WHERE n = (SELECT max(n) FROM t)",
+                "WITH t AS (SELECT score, sum(id / score) AS ratio FROM orders JOIN profile USING (id) GROUP BY 1)"
+                        + " SELECT -ratio FROM t WHERE score < 0 AND ratio = (SELECT max(ratio) FROM t WHERE score < 0)",
+                "WITH t AS (SELECT segment, count(*) AS n, max(age) FROM orders LEFT JOIN customer USING (id) GROUP BY 1)"
+                        + " SELECT count(*) FROM t a JOIN t b ON a.n <= b.n"
+            })
+    void excludedColumnsBelowASortAreNotEvaluated(String sql) throws IOException {
+        everyEvaluationSeesTheSameThreeRows(sql);
     }
 
     @Test
