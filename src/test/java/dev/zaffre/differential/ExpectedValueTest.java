@@ -176,11 +176,18 @@ class ExpectedValueTest {
                 + " FROM (SELECT (n / 7.0)::float8 AS w FROM generate_series(2, 2) g(n)) s");
     }
 
-    @Test
-    @ExpectedToFail("A reference to a correlated WITH query in a nested subquery draws its own random values")
-    void referencesToACorrelatedRandomWithQueryAgree() throws IOException {
-        statementReturnsTrue(
-                "SELECT bool_and((WITH w AS (SELECT random() + n * 0 AS r) SELECT r IN (SELECT r FROM w) FROM w)) FROM generate_series(1, 9) g(n)");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH w AS (SELECT random() + n * 0 AS r) SELECT r IN (SELECT r FROM w) FROM w",
+                "WITH w AS (SELECT (SELECT random() + n) AS r) SELECT r = (SELECT max(r) FROM w) FROM w",
+                "WITH w AS (SELECT random() + n AS r), v AS (SELECT r + random() AS q FROM w) SELECT q = (SELECT max(q) FROM v) FROM v",
+                "WITH w AS (WITH u AS (SELECT random() + n AS r) SELECT r, (SELECT max(r) FROM u) AS q FROM u)"
+                        + " SELECT r = (SELECT max(q) FROM w) FROM w",
+                "WITH w AS (SELECT random() + n AS r) SELECT count(DISTINCT (SELECT r + 0 * m FROM w)) = 1 FROM generate_series(1, 3) h(m)"
+            })
+    void referencesToACorrelatedRandomWithQueryAgree(String subquery) throws IOException {
+        statementReturnsTrue("SELECT bool_and((" + subquery + ") IS TRUE) FROM generate_series(1, 9) g(n)");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.zaffre.sql.logical.Scalars.test;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +77,7 @@ final class LookupSnapshots {
             return root;
         }
         BitSet readIds = Relations.findIds(query.outputs());
-        listNodes(root).forEach(node -> readIds.or(Relations.findIds(Relations.listExpressions(node))));
+        listNodes(root).forEachOrdered(node -> readIds.or(Relations.findIds(listEvaluatedValues(node, readIds))));
         return replaceLookups(
                 root,
                 scansByTable.values().stream()
@@ -84,7 +86,29 @@ final class LookupSnapshots {
                 new IdentityHashMap<>());
     }
 
-    /** Lists each node as often as it is evaluated, so those of a snapshot once. */
+    /** Returns the expressions that {@code node} evaluates if its consumers read {@code readIds}. */
+    private static List<? extends Expression> listEvaluatedValues(Relation node, BitSet readIds) {
+        return switch (node) {
+            case Snapshot snapshot -> snapshot.columns();
+            case Extend extend ->
+                List.copyOf(Maps.filterKeys(extend.assignments(), column -> readIds.get(column.index()))
+                        .values());
+            case Aggregate aggregate ->
+                Relations.listExpressions(new Aggregate(
+                        aggregate.input(),
+                        aggregate.keys(),
+                        Maps.filterKeys(aggregate.aggregations(), column -> readIds.get(column.index()))));
+            case Union union ->
+                IntStream.range(0, union.columns().size())
+                        .filter(index -> readIds.get(union.columns().get(index).index()))
+                        .boxed()
+                        .flatMap(index -> union.inputColumns().stream().map(sources -> sources.get(index)))
+                        .toList();
+            default -> Relations.listExpressions(node);
+        };
+    }
+
+    /** Lists each node before its inputs, and as often as it is evaluated, so those of a snapshot once. */
     static Stream<Relation> listNodes(Relation root) {
         Stream.Builder<Relation> nodes = Stream.builder();
         collectNodes(root, Sets.newIdentityHashSet(), nodes);
@@ -134,9 +158,12 @@ final class LookupSnapshots {
         Relation left = repeatability.makeRepeatable(join.left(), List.of(key.left()));
         latest = addKeys(left, key.convertLeft());
         Map<ColumnReference, Expression> aliases = new LinkedHashMap<>();
-        Map<TableColumn, ColumnReference> sources =
-                ImmutableBiMap.copyOf(table.columns()).inverse();
-        scan.columns().forEach((alias, column) -> aliases.compute(alias, (_, _) -> sources.get(column)));
+        Map<TableColumn, Expression> sources =
+                Map.copyOf(ImmutableBiMap.copyOf(table.columns()).inverse());
+        // An unread column is NULL, because making a later join's probe side repeatable may add it to tie breakers.
+        scan.columns()
+                .forEach((alias, column) ->
+                        aliases.put(alias, sources.getOrDefault(column, new Expression.Literal(alias.type(), null))));
         return new Join(
                 join.kind(),
                 left,

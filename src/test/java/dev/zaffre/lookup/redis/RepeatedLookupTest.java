@@ -158,7 +158,7 @@ class RepeatedLookupTest {
                 "WITH t AS (SELECT score, count(*) AS n, 1 / sum(score) AS ratio FROM orders JOIN profile USING (id) GROUP BY 1 ORDER BY 1)"
                         + " SELECT count(*) FROM t WHERE n = (SELECT max(n) FROM t)",
                 "WITH t AS (SELECT score, sum(id / score) AS ratio FROM orders JOIN profile USING (id) GROUP BY 1)"
-                        + " SELECT -ratio FROM t WHERE score < 0 AND ratio = (SELECT max(ratio) FROM t WHERE score < 0)",
+                        + " SELECT -ratio::bigint FROM t WHERE score < 0 AND ratio = (SELECT max(ratio) FROM t WHERE score < 0)",
                 "WITH t AS (SELECT segment, count(*) AS n, max(age) FROM orders LEFT JOIN customer USING (id) GROUP BY 1)"
                         + " SELECT count(*) FROM t a JOIN t b ON a.n <= b.n"
             })
