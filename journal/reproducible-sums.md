@@ -16,3 +16,20 @@ bytes for each group.
 so its last digits may still differ between executions. Plans have new functions, which need upgraded workers.
 
 **Tests.** `BinnedSumTest`, and the comparisons of sums in `ExpectedValueTest.statementReturnsTrue`.
+
+## The binned sum lost values
+
+**Found** by a test of that fix. `BinnedSum` keeps only 120 bits below the largest value, so `(1e60, -1e60, 1)` gave 0, where the plain sum
+and a window gave 1. A comparison of seven forms of each aggregate on a cluster showed more: a window's variance was not replaced, a sum
+beside a `DISTINCT` aggregate rounded its partial sums, and sums in one branch were left alone, as for an aggregation above a window.
+
+**Fix.** `ExactDoubleSum` does not round. The estimate of 260 bytes for each group was wrong for ordinary data: a state holds 384 bits
+around its first value in the same 64 bytes, and allocates the whole range only for a value outside them. Windows use it too, and subtract
+the rows that leave a frame. It also replaces the sums of several window frames, of grouping sets, and of `sum(DISTINCT x)` beside `sum(x)`.
+Two groups of one plain `GROUP BY` still add in the order of their rows, as in PostgreSQL. `BinnedSum` remains for the plans of
+coordinators that are not yet upgraded.
+
+**Cost.** With 1M rows on two workers and three shared cores, two grouped sums took 0.45 s instead of 0.75 s. A running sum beside a total
+took 0.85 s instead of 0.3 s, because each row's sum is rounded on its own. Plans have new functions, which need upgraded workers.
+
+**Tests.** `ExactDoubleSumTest`, and `ExpectedValueTest.sumsOfTheSameValuesAreEqual`.

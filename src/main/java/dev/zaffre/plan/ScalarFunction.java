@@ -146,7 +146,9 @@ public enum ScalarFunction {
     /** (DOUBLE, DOUBLE): the exact product minus the rounded one. */
     PRODUCT_ERROR,
     /** (POWER_SUMS of x, of y and of x * y, sum of PRODUCT_ERROR, DOUBLE count): the sum of the products of the deviations. */
-    DEVIATION_PRODUCT_SUM;
+    DEVIATION_PRODUCT_SUM,
+    /** (result of EXACT_SUM or EXACT_POWER_SUMS): its sums in the form of a result of POWER_SUMS. */
+    ROUND_EXACT_SUMS;
 
     /** Returns whether this is one of the six comparisons that are NULL if an operand is. */
     public boolean isComparison() {

@@ -30,7 +30,9 @@ public record WindowCall(
         FIRST_NON_NULL,
         LAST_NON_NULL,
         /** In the first row of a partition, the concatenation of its non-NULL strings, if it has any; otherwise NULL. */
-        CONCATENATE;
+        CONCATENATE,
+        EXACT_SUM,
+        EXACT_POWER_SUMS;
 
         /** Returns whether the function ignores its frame, and depends on no row after the current one. */
         public boolean isRanking() {

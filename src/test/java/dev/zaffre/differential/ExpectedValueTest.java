@@ -152,9 +152,29 @@ class ExpectedValueTest {
                 () -> QueryResult.fetch(client, "SELECT to_date('" + text + "', 'YYYY-MM-DD')"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(x)", "avg(x)", "variance(y)", "corr(x, y)"})
+    void sumsOfTheSameValuesAreEqual(String aggregate) throws IOException {
+        String rows =
+                "WITH t AS (SELECT n, 1e14 + root AS y, CASE n % 7 WHEN 1 THEN 1e60 WHEN 5 THEN -1e60 ELSE root END AS x"
+                        + " FROM numbers WHERE n < 2100) ";
+        for (String query : List.of(
+                "SELECT (SELECT @ FROM t) = (SELECT @ OVER () FROM t LIMIT 1)",
+                "SELECT (SELECT @ FROM t) = (SELECT @ + 0 * count(DISTINCT n % 11) FROM t)",
+                "SELECT (SELECT @ FROM t WHERE n >= 1400) = (SELECT @ OVER (ORDER BY n ROWS 699 PRECEDING) FROM t QUALIFY n = 2099)",
+                "SELECT @ = max(total) AND @ <> 0 FROM (SELECT *, @ OVER () AS total FROM t) u",
+                "SELECT @ OVER (ORDER BY n DESC) = @ OVER (ORDER BY n ROWS BETWEEN CURRENT ROW AND 2100 FOLLOWING) FROM t QUALIFY n = 0")) {
+            statementReturnsTrue(rows + query.replace("@", aggregate));
+        }
+    }
+
     @Test
-    @ExpectedToFail(
-            "A window adds with 106 bits in the order of its rows, whereas an aggregation adds in bins at fixed exponents")
+    void smallValueSurvivesTheCancellationOfLargeOnes() throws IOException {
+        statementReturnsTrue(
+                "WITH t(x) AS (VALUES (1e60), (-1e60), (1e0)) SELECT (SELECT sum(x) FROM t) = 1 AND (SELECT avg(x) FROM t) = 1e0 / 3");
+    }
+
+    @Test
     void windowSumEqualsAggregateSumOfCancellingValues() throws IOException {
         statementReturnsTrue("WITH t(x) AS (VALUES (1e60), (-1e60), (1e0))"
                 + " SELECT (SELECT sum(x) FROM t) = (SELECT sum(x) OVER () FROM t LIMIT 1)");

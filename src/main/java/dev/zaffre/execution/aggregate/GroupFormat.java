@@ -91,6 +91,8 @@ final class GroupFormat {
             case MIN -> new SelectingAccumulator(call, -1, fields, memory);
             case MAX -> new SelectingAccumulator(call, 1, fields, memory);
             case ANY_VALUE -> new SelectingAccumulator(call, 0, fields, memory);
+            case EXACT_SUM, EXACT_POWER_SUMS ->
+                new ExactSumsAccumulator(call, aggregation.inputTypes().get(call.argumentIndex()), fields, memory);
             case POWER_SUMS, BINNED_SUM, BINNED_POWER_SUMS ->
                 new PowerSumsAccumulator(call, aggregation.inputTypes().get(call.argumentIndex()), fields, memory);
         };

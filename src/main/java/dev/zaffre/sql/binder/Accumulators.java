@@ -89,7 +89,7 @@ final class Accumulators {
 
     /** Adds {@code aggregation} to {@code inner}, and returns the one that merges its results. */
     private Aggregation addPartial(Aggregation aggregation, Type type, Map<ColumnReference, Aggregation> inner) {
-        ColumnReference partial = columns.create(type);
+        ColumnReference partial = columns.createPartial(type);
         inner.put(partial, aggregation);
         return new Aggregation(aggregation.function().getMergeFunction(), partial);
     }

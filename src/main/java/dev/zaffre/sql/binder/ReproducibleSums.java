@@ -24,25 +24,62 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Makes the floating-point sums of a query independent of the order of the rows, if several branches of its plan have some.
- * The query may compare those, or they may be copies of one relation.
+ * Makes the floating-point sums of a query independent of the order of the rows, if several of them may add the
+ * same values in different orders. The query may compare those, or they may be copies of one relation.
  */
 final class ReproducibleSums {
     private final ColumnRegistry columns;
-    private final Map<ColumnReference, ColumnReference> binsByResult = new HashMap<>();
+    private final Map<ColumnReference, ColumnReference> exactSumsByResult = new HashMap<>();
 
     ReproducibleSums(ColumnRegistry columns) {
         this.columns = columns;
     }
 
     Relation rewrite(Relation root) {
-        return countSummingBranches(root) > 1 ? replaceSums(root) : root;
+        return countSummingBranches(root) > 1 || Relations.containsNode(root, this::repeatsSum)
+                ? replaceSums(root)
+                : root;
+    }
+
+    /** Returns whether {@code node} may sum the same values twice, or those that a window below it has summed. */
+    private boolean repeatsSum(Relation node) {
+        return switch (node) {
+            case Aggregate aggregate ->
+                aggregate.hasApproximateSum()
+                        && (containsWindowSum(aggregate)
+                                || sumsValuesAndPartials(aggregate)
+                                || Relations.containsNode(aggregate, Relation.Expand.class::isInstance));
+            case Window window -> countSummedFrames(window) + (containsWindowSum(window.input()) ? 1 : 0) > 1;
+            default -> false;
+        };
+    }
+
+    /** Returns whether {@code aggregate} has both kinds of sum, as for {@code sum(DISTINCT x)} beside {@code sum(x)}. */
+    private boolean sumsValuesAndPartials(Aggregate aggregate) {
+        return aggregate.aggregations().values().stream()
+                        .filter(Aggregation::isApproximateSum)
+                        .map(sum -> columns.isPartial(requireNonNull(sum.argument())))
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
+    private static boolean containsWindowSum(Relation root) {
+        return Relations.containsNode(root, node -> node instanceof Window window && countSummedFrames(window) > 0);
+    }
+
+    private static long countSummedFrames(Window window) {
+        return window.calls().values().stream()
+                .filter(ReproducibleSums::isApproximateSum)
+                .map(WindowCall::frame)
+                .distinct()
+                .count();
     }
 
     private static int countSummingBranches(Relation node) {
         boolean hasSum = switch (node) {
             case Aggregate aggregate -> aggregate.hasApproximateSum();
-            case Window window -> window.calls().values().stream().anyMatch(ReproducibleSums::isApproximateSum);
+            case Window window -> countSummedFrames(window) > 0;
             case Snapshot _ -> true; // Its sums are already replaced.
             default -> false;
         };
@@ -54,7 +91,8 @@ final class ReproducibleSums {
     }
 
     private static boolean isApproximateSum(WindowCall call) {
-        return call.function() == WindowCall.Function.SUM && call.type().equals(Type.DOUBLE);
+        return call.function() == WindowCall.Function.POWER_SUMS
+                || (call.function() == WindowCall.Function.SUM && call.type().equals(Type.DOUBLE));
     }
 
     Relation replaceSums(Relation node) {
@@ -73,28 +111,25 @@ final class ReproducibleSums {
                 aggregations.put(result, aggregation);
                 return;
             }
-            ColumnReference bins = binsByResult.computeIfAbsent(result, _ -> columns.create(Type.VARBINARY));
-            Expression sums = call(ScalarFunction.ROUND_BINNED_SUMS, Type.VARBINARY, bins);
+            ColumnReference exactSums = exactSumsByResult.computeIfAbsent(result, _ -> columns.create(Type.VARBINARY));
+            Expression sums = call(ScalarFunction.ROUND_EXACT_SUMS, Type.VARBINARY, exactSums);
+            // The second aggregation of a query with DISTINCT aggregates merges the results of the first.
+            ColumnReference argument = requireNonNull(aggregation.argument());
+            ColumnReference addend =
+                    columns.isPartial(argument) ? requireNonNull(exactSumsByResult.get(argument)) : argument;
             if (aggregation.function() == Function.POWER_SUMS) {
-                // The second aggregation of a query with DISTINCT aggregates merges the results of the first.
-                ColumnReference argument = requireNonNull(aggregation.argument());
-                aggregations.put(
-                        bins,
-                        new Aggregation(
-                                Function.BINNED_POWER_SUMS,
-                                argument.type().equals(Type.VARBINARY) ? binsByResult.get(argument) : argument));
+                aggregations.put(exactSums, new Aggregation(Function.EXACT_POWER_SUMS, addend));
                 results.put(result, sums);
             } else {
                 ColumnReference count = columns.create(Type.BIGINT);
                 aggregations.put(count, new Aggregation(Function.COUNT, aggregation.argument()));
-                aggregations.put(bins, new Aggregation(Function.BINNED_SUM, aggregation.argument()));
+                aggregations.put(exactSums, new Aggregation(Function.EXACT_SUM, addend));
                 results.put(result, readSum(count, sums));
             }
         });
         return Relations.extend(new Aggregate(aggregate.input(), aggregate.keys(), aggregations), results);
     }
 
-    /** The sum of a frame gets 106 bits, so that it rounds as the sum of a group with the same rows does. */
     private Relation replaceCalls(Window window) {
         Map<ColumnReference, WindowCall> calls = new LinkedHashMap<>();
         Map<ColumnReference, Expression> results = new LinkedHashMap<>();
@@ -103,13 +138,17 @@ final class ReproducibleSums {
                 calls.put(result, call);
                 return;
             }
-            ColumnReference count = columns.create(Type.BIGINT);
-            ColumnReference sums = columns.create(Type.VARBINARY);
-            calls.put(count, new WindowCall(WindowCall.Function.COUNT, call.argument(), call.frame(), 0, count.type()));
-            calls.put(
-                    sums,
-                    new WindowCall(WindowCall.Function.POWER_SUMS, call.argument(), call.frame(), 0, sums.type()));
-            results.put(result, readSum(count, sums));
+            ColumnReference exactSums = columns.create(Type.VARBINARY);
+            Expression sums = call(ScalarFunction.ROUND_EXACT_SUMS, Type.VARBINARY, exactSums);
+            if (call.function() == WindowCall.Function.POWER_SUMS) {
+                calls.put(exactSums, replaceFunction(call, WindowCall.Function.EXACT_POWER_SUMS, Type.VARBINARY));
+                results.put(result, sums);
+            } else {
+                ColumnReference count = columns.create(Type.BIGINT);
+                calls.put(count, replaceFunction(call, WindowCall.Function.COUNT, Type.BIGINT));
+                calls.put(exactSums, replaceFunction(call, WindowCall.Function.EXACT_SUM, Type.VARBINARY));
+                results.put(result, readSum(count, sums));
+            }
         });
         return Relations.extend(
                 new Window(
@@ -120,6 +159,10 @@ final class ReproducibleSums {
                         calls,
                         window.rankLimit()),
                 results);
+    }
+
+    private static WindowCall replaceFunction(WindowCall call, WindowCall.Function function, Type type) {
+        return new WindowCall(function, call.argument(), call.frame(), 0, type);
     }
 
     private static Expression readSum(ColumnReference count, Expression sums) {

@@ -25,6 +25,7 @@ public final class ColumnRegistry {
     private final List<ColumnReference> columns = new ArrayList<>();
     private final Map<ColumnReference, Origin> origins = new HashMap<>();
     private final Map<ColumnReference, Expression> definitions = new HashMap<>();
+    private final BitSet partialIds = new BitSet();
 
     /** Returns the name and type of {@code column}, or throws UNSUPPORTED if it has no SQL type. */
     public static Column describe(TableSchema table, TableColumn column) {
@@ -54,6 +55,16 @@ public final class ColumnRegistry {
         ColumnReference created = create(definition.type());
         definitions.put(created, definition);
         return created;
+    }
+
+    /** Returns a new column for the partial results of an aggregate, which a second aggregation merges. */
+    public ColumnReference createPartial(Type type) {
+        partialIds.set(columns.size());
+        return create(type);
+    }
+
+    public boolean isPartial(ColumnReference column) {
+        return partialIds.get(column.index());
     }
 
     /** Returns {@code expression} if it is a column, and otherwise the column that {@code assignments} computes it in. */

@@ -2,6 +2,7 @@ package dev.zaffre.sql.optimizer;
 
 import static dev.zaffre.sql.logical.Scalars.test;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -29,8 +30,9 @@ import java.util.Set;
  */
 record PartitionTotals(ColumnRegistry columns, Estimator estimator) {
     private static final double MIN_ROWS_PER_PARTITION = 1_000;
-    private static final Set<WindowCall.Function> AGGREGATES =
-            EnumSet.range(WindowCall.Function.COUNT_ROWS, WindowCall.Function.POWER_SUMS);
+    private static final Set<WindowCall.Function> AGGREGATES = Sets.union(
+            EnumSet.range(WindowCall.Function.COUNT_ROWS, WindowCall.Function.POWER_SUMS),
+            EnumSet.of(WindowCall.Function.EXACT_SUM, WindowCall.Function.EXACT_POWER_SUMS));
 
     Relation rewrite(Relation relation) {
         if (!(relation instanceof Window window) || !onlyAggregatesPartitions(window) || !isWorthwhile(window)) {

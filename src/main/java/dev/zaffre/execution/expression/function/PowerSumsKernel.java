@@ -1,8 +1,10 @@
 package dev.zaffre.execution.expression.function;
 
 import dev.zaffre.columnar.BinnedSum;
+import dev.zaffre.columnar.ExactDoubleSum;
 import dev.zaffre.columnar.PowerSums;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.ScalarFunction;
 
 /** The functions that prepare the arguments of precise sums, or read their results. */
@@ -15,6 +17,8 @@ record PowerSumsKernel(ScalarFunction function) implements Kernel {
             }
             if (function == ScalarFunction.ROUND_BINNED_SUMS) {
                 roundBinnedSums(invocation, row);
+            } else if (function == ScalarFunction.ROUND_EXACT_SUMS) {
+                roundExactSums(invocation, row);
             } else {
                 invocation.output().setDouble(row, computeResult(invocation, row));
             }
@@ -28,6 +32,17 @@ record PowerSumsKernel(ScalarFunction function) implements Kernel {
         for (long index = 0; index < sumCount; index++) {
             BinnedSum.roundToPair(
                     sums.getStringAddress(row) + index * BinnedSum.SIZE, address + index * PowerSums.PAIR_SIZE);
+        }
+    }
+
+    private static void roundExactSums(Invocation invocation, int row) {
+        Vector sums = invocation.getArgument(0);
+        long address = invocation.allocateString(row, PowerSums.SIZE);
+        long squareSum = ExactDoubleSum.roundToPair(sums.getStringAddress(row), address);
+        if (squareSum < sums.getStringAddress(row) + sums.getStringLength(row)) {
+            ExactDoubleSum.roundToPair(squareSum, address + PowerSums.PAIR_SIZE);
+        } else {
+            new Buffer(address + PowerSums.PAIR_SIZE, PowerSums.PAIR_SIZE).fill((byte) 0);
         }
     }
 
