@@ -40,6 +40,9 @@ public final class WorkerSession {
     private volatile boolean warmingUp;
     private volatile Heartbeat heartbeat = Heartbeat.IDLE;
 
+    /** The last probe of this worker by a third one, after a link broke. */
+    private volatile CompletableFuture<?> indirectProbe = CompletableFuture.completedFuture(null);
+
     public WorkerSession(
             Connection connection, Join join, Predicate<String> isDrained, Predicate<String> hasDiskFailed) {
         this.hasDiskFailed = hasDiskFailed;
@@ -103,6 +106,32 @@ public final class WorkerSession {
                 PROBE_DELAY.execute(() -> probeLink(peer));
             }
         }
+    }
+
+    /**
+     * Records a broken link. If neither end has another, one of {@code members} probes both, so that a retry does not need a
+     * second timeout to find the end that is cut off. The future completes with the first of those probes.
+     */
+    public CompletableFuture<?> diagnoseBrokenLink(WorkerSession peer, List<WorkerSession> members) {
+        if (brokenLinks.isEmpty() && peer.brokenLinks.isEmpty() && !peer.isLost()) {
+            members.stream()
+                    .filter(member -> member.isResponsive() && !member.equals(this) && !member.equals(peer))
+                    .findFirst()
+                    .ifPresent(prober -> {
+                        startIndirectProbe(prober);
+                        peer.startIndirectProbe(prober);
+                    });
+        }
+        recordBrokenLink(peer);
+        return CompletableFuture.anyOf(indirectProbe, peer.indirectProbe);
+    }
+
+    private void startIndirectProbe(WorkerSession prober) {
+        indirectProbe = LinkProbe.probeLink(prober.connection, getAddress()).thenAccept(isReachable -> {
+            if (!isReachable) {
+                prober.recordBrokenLink(this);
+            }
+        });
     }
 
     private void probeLink(WorkerSession peer) {
@@ -185,9 +214,13 @@ public final class WorkerSession {
         return warmingUp ? WorkerSummary.State.WARMING_UP : WorkerSummary.State.ACTIVE;
     }
 
+    private int countUnansweredLinks() {
+        return brokenLinks.size() + (indirectProbe.isDone() ? 0 : 1);
+    }
+
     /** A worker that is cut off from the others has a broken link to each of them, and they have one each. */
     private boolean isCauseOfBrokenLinkTo(WorkerSession peer) {
-        int difference = brokenLinks.size() - peer.brokenLinks.size();
+        int difference = countUnansweredLinks() - peer.countUnansweredLinks();
         return !peer.isLost() && (difference > 0 || (difference == 0 && getId().compareTo(peer.getId()) > 0));
     }
 }

@@ -117,15 +117,21 @@ final class AttemptGroup implements AttemptRace.Cluster {
 
     void handleReport(int attemptIndex, Connection reporter, Failure failure) {
         List<WorkerSession> members = placement.view().getMembers();
-        members.stream()
+        CompletableFuture<?> diagnosis = members.stream()
                 .filter(peer -> peer.getAddress().equals(failure.unreachablePeer()))
                 .findFirst()
-                .ifPresent(peer -> members.stream()
+                .<CompletableFuture<?>>flatMap(peer -> members.stream()
                         .filter(worker -> worker.getConnection().equals(reporter))
-                        .forEach(worker -> worker.recordBrokenLink(peer)));
+                        .findFirst()
+                        .map(worker -> worker.diagnoseBrokenLink(peer, members)))
+                .orElseGet(() -> CompletableFuture.completedFuture(null));
         AttemptEvent.Failed failed = new AttemptEvent.Failed(
                 attemptIndex, failure.workerIndex(), new ZaffreException(failure.code(), failure.message()));
-        events.add(failure.isSuspicion() ? new AttemptEvent.PeerUnresponsive(failed) : failed);
+        if (failure.isSuspicion()) {
+            var _ = diagnosis.whenComplete((_, _) -> events.add(new AttemptEvent.PeerUnresponsive(failed)));
+        } else {
+            events.add(failed);
+        }
     }
 
     @Override

@@ -6,14 +6,18 @@ import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.LinkProbe;
+import dev.zaffre.transport.Response;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerSessionTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -49,6 +53,21 @@ class WorkerSessionTest {
 
         workers.get(0).recordBrokenLink(workers.get(2));
         assertThat(Membership.preferHealthy(workers)).containsExactly(workers.get(1), workers.get(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theFirstBrokenLinkIdentifiesTheWorkerThatIsCutOff(int cutOffIndex) {
+        WorkerSession cutOffWorker = workers.get(cutOffIndex);
+        transports.forEach(transport -> transport.registerHandler(
+                LinkProbe.PROBE_LINK,
+                (_, address, _) -> address.equals(cutOffWorker.getAddress()) || transport.equals(transports.getFirst())
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(Response.of(new LinkProbe.Result(true)))));
+
+        var _ = workers.get(0).diagnoseBrokenLink(workers.get(1), workers).join();
+
+        assertThat(Membership.preferHealthy(workers)).hasSize(2).doesNotContain(cutOffWorker);
     }
 
     @Test
