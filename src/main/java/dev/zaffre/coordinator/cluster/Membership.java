@@ -112,7 +112,7 @@ public final class Membership {
         WorkerSession session = new WorkerSession(connection, join, isDrained, hasDiskFailed);
         WorkerSession previous = sessionsById.get(session.getId());
         if (previous != null
-                && previous.isResponsive()
+                && !previous.isLost()
                 && !previous.getAddress().equals(join.address())) {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION,

@@ -1,0 +1,49 @@
+package dev.zaffre.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.dispatch.ControlMessages;
+import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    @Test
+    void aDuplicateIdDoesNotDisplaceAWorkerThatIsCutOffFromAnother() {
+        try (Transport coordinator = TestNodes.startTransport("coordinator-0");
+                Transport peer = TestNodes.startTransport("worker-0");
+                Transport original = TestNodes.startTransport("worker-1");
+                Transport duplicate = TestNodes.startTransport("worker-1")) {
+            Configuration configuration = TestNodes.createOptions(
+                            "coordinator-0", Map.of("cluster.suspicion_timeout", "9s"))
+                    .configuration();
+            Membership membership = new Membership(coordinator, configuration, new Metrics(), _ -> false, _ -> false);
+            assertThat(sendJoin(peer, coordinator)).succeedsWithin(TIMEOUT);
+            assertThat(sendJoin(original, coordinator)).succeedsWithin(TIMEOUT);
+            List<WorkerSession> workers = membership.listWorkers();
+
+            workers.getFirst().recordBrokenLink(workers.getLast());
+
+            assertThat(sendJoin(duplicate, coordinator))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("already has the id");
+            assertThat(membership.listWorkers()).isEqualTo(workers);
+        }
+    }
+
+    private static CompletableFuture<Empty> sendJoin(Transport worker, Transport coordinator) {
+        return worker.connect(coordinator.getAddress())
+                .call(ControlMessages.JOIN, new Join(worker.getAddress(), 1, 1 << 30, false), TIMEOUT);
+    }
+}
