@@ -4,6 +4,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.lookup.RefusedLookupException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,8 +34,11 @@ final class RetryPolicy {
     private static final int MAX_CORRUPTION_COUNT = 256;
     private static final int MAX_RESCHEDULE_COUNT = 2;
 
-    /** Each failure may take the store's timeout, and a query must fail within 30 s if the store is down. */
-    private static final int MAX_LOOKUP_RETRY_COUNT = 1;
+    /** A query must fail within this time if the store is down, and each failure may take the store's timeout. */
+    private static final Duration MIN_LOOKUP_RETRY_INTERVAL = Duration.ofSeconds(30);
+
+    /** Bounds a stage that takes longer than that to reach its first lookup, and finds the same outage each time. */
+    private static final int MAX_LOOKUP_RETRY_COUNT = 4;
 
     private static final long MAX_BACKOFF_MILLIS = 250;
 
@@ -54,6 +58,8 @@ final class RetryPolicy {
     private @Nullable ZaffreException corruption;
     private int rescheduleCount;
     private int lookupRetryCount;
+    private long lastLookupRetryNanos;
+    private @Nullable String lookupFaultWorkerId;
     private final boolean waitsForOutages;
     private final Set<String> faultyWorkerIds = new HashSet<>();
 
@@ -85,14 +91,21 @@ final class RetryPolicy {
 
     /** Returns whether a backup may repeat the work that a worker fault has ended. */
     boolean allowsBackup(ZaffreException failure) {
-        return failure.getCode() != ErrorCode.LOOKUP_FAILED || lookupRetryCount < MAX_LOOKUP_RETRY_COUNT;
+        return failure.getCode() != ErrorCode.LOOKUP_FAILED
+                || lookupRetryCount == 0
+                || (lookupRetryCount < MAX_LOOKUP_RETRY_COUNT
+                        && clock.getAsLong() - lastLookupRetryNanos > MIN_LOOKUP_RETRY_INTERVAL.toNanos()
+                        && !RefusedLookupException.isRefusal(failure));
     }
 
     void recordBackup(ZaffreException failure) {
         if (failure.getCode() == ErrorCode.WORKER_LOST) {
             crashes.recordBackup();
         }
-        lookupRetryCount += failure.getCode() == ErrorCode.LOOKUP_FAILED ? 1 : 0;
+        if (failure.getCode() == ErrorCode.LOOKUP_FAILED) {
+            lookupRetryCount++;
+            lastLookupRetryNanos = clock.getAsLong();
+        }
     }
 
     /**
@@ -180,6 +193,11 @@ final class RetryPolicy {
             return false;
         }
         recordBackup(failure);
+        if (failure.getCode() == ErrorCode.LOOKUP_FAILED && !faultyWorkerIds.contains(workerId)) {
+            // The worker of the previous fault may hold the only other copy of a file.
+            faultyWorkerIds.remove(lookupFaultWorkerId);
+            lookupFaultWorkerId = workerId;
+        }
         return faultyWorkerIds.add(workerId);
     }
 

@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryPolicyTest {
     private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
@@ -33,13 +32,28 @@ class RetryPolicyTest {
     }
 
     @Test
-    @ExpectedToFail("A stage has one retry for lookups in its whole lifetime")
     void aLaterFaultOfAnotherWorkersStoreLinkIsRetried() {
         ZaffreException failure = new ZaffreException(ErrorCode.LOOKUP_FAILED, "The store does not answer");
         policy.getBackoff(failure, "worker-0", Duration.ofMinutes(10));
+        waitedNanos += TimeUnit.MINUTES.toNanos(10);
 
         assertThat(policy.getBackoff(failure, "worker-1", Duration.ofMinutes(10)))
                 .isZero();
+        assertThat(policy.getFaultyWorkerIds()).containsExactly("worker-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"The store does not answer, 11, 1", "The store does not answer, 60, 4", "A lookup failed: x, 60, 1"})
+    void lookupsThatKeepFailingEndTheStage(String message, int runSeconds, int retryCount) {
+        ZaffreException failure = new ZaffreException(ErrorCode.LOOKUP_FAILED, message);
+        Duration runTime = Duration.ofSeconds(runSeconds);
+        for (int index = 1; index <= retryCount; index++) {
+            policy.getBackoff(failure, "worker-" + index, runTime);
+            waitedNanos += runTime.toNanos();
+        }
+
+        assertThatThrownBy(() -> policy.getBackoff(failure, "worker-0", runTime))
+                .isSameAs(failure);
     }
 
     @Test
