@@ -10,6 +10,19 @@ histories. My first version counted attempts, and missed a hedged query whose ba
 showed that. It also took a coordinator's partition for crashes, and so failed a query in the fault audit; a process that joins again no
 longer counts.
 
-Such a query still ends workers three times, or eight times if each restarts before the next one ends, and a client may submit it again. After
-two unrelated losses, queries without rows wait 2 s and for each other's turns, and a third loss fails the one whose turn it is.
-`CrashHistoryTest` shows the rules.
+An independent history check then killed three workers a few seconds apart, as in a rack's loss, and the query whose turn it was failed. Turns
+began 2 s after a loss. They now begin after 10 s without one, or after a wait of 18 s if losses continue. A stage that ran for longer than a
+turn can last takes no turn, which could prove nothing and delayed the others by 30 s. With three of five workers killed 3.5 s apart, a
+query failed after 11 s before this change and returned its row after it. The cost: a query that two losses hit before its first row waits 10 s.
+
+## Why a query can still end three workers
+
+It ends three, or eight if each restarts before the next one ends, and a client may submit it again. A verdict after fewer needs evidence from
+the worker: a coordinator sees the same two closed connections when a rack fails, and that must fail no query.
+
+I tried to get that evidence from the JVM's threshold notifications, at 90% of a G1 heap of 1 GB. They preceded the exit in 5 of 5 runs that
+retained small arrays, and in 0 of 5 that doubled one array, as a growing string or table does. They also name no query: the JVM counts what
+a thread allocates, not what it retains. Catching `OutOfMemoryError` instead of exiting would name the allocating thread, but any thread can
+get it halfway through an update, which risks wrong rows. The bound therefore stays.
+
+`CrashHistoryTest` shows the rules, and the bound as an expected failure.

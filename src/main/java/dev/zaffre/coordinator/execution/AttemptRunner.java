@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class AttemptRunner {
     private record Registration(AttemptGroup group, int attemptIndex) {}
 
-    private final CrashIsolation crashIsolation = new CrashIsolation();
+    private final CrashIsolation crashIsolation = new CrashIsolation(System::nanoTime);
     private final TaskHost host;
     private final long incarnation;
     private final AtomicLong attemptCount = new AtomicLong();

@@ -112,7 +112,8 @@ final class CrashHistory {
                                             .distinct()
                                             .toList()));
         }
-        if (crashCount < SUSPECT_CRASH_COUNT) {
+        // A turn that ends before the crash could recur would only delay the other suspects.
+        if (crashCount < SUSPECT_CRASH_COUNT || crashes.getLast().runTime().compareTo(MAX_ISOLATION_TIME) > 0) {
             isolationTime = Duration.ZERO;
         } else if (isolationTime.isZero()
                 && usedWorkerIds.stream()

@@ -8,11 +8,17 @@ import dev.zaffre.plan.QueryPlan;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 
 /** Starts the attempts of the suspects of {@link CrashHistory} one at a time, so that a crash has only one. Thread-safe. */
 final class CrashIsolation {
     /** Workers that end within this time of each other probably have the same cause, so no turn starts between them. */
-    private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
+    private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
+
+    /** Bounds the wait of a suspect for a quiet period, which a worker that keeps restarting would otherwise prevent. */
+    private static final Duration MAX_QUIET_WAIT = Duration.ofSeconds(18);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final AtomicReference<CompletableFuture<?>> lastTurnEnd =
             new AtomicReference<>(CompletableFuture.completedFuture(null));
@@ -21,11 +27,18 @@ final class CrashIsolation {
     private final Cache<PlanNode, CrashHistory> historiesByScan =
             CacheBuilder.newBuilder().expireAfterAccess(Duration.ofMinutes(5)).build();
 
-    private volatile long quietPeriodEndNanos = System.nanoTime();
+    private final LongSupplier clock;
+    private volatile long quietPeriodEndNanos;
+
+    /** {@code clock} gives System.nanoTime. */
+    CrashIsolation(LongSupplier clock) {
+        this.clock = clock;
+        quietPeriodEndNanos = clock.getAsLong();
+    }
 
     void recordLoss(WorkerSession worker) {
         if (worker.hasEndedAbruptly()) {
-            quietPeriodEndNanos = System.nanoTime() + QUIET_PERIOD.toNanos();
+            quietPeriodEndNanos = clock.getAsLong() + QUIET_PERIOD.toNanos();
         }
     }
 
@@ -37,12 +50,13 @@ final class CrashIsolation {
 
     /** Waits for a turn, which lasts until the caller completes {@code turnEnd}. It must also do so if this throws. */
     void awaitTurn(QueryScope scope, CompletableFuture<?> turnEnd) {
+        long deadlineNanos = clock.getAsLong() + MAX_QUIET_WAIT.toNanos();
         CompletableFuture<Void> end = new CompletableFuture<>();
         CompletableFuture<?> previousEnd = lastTurnEnd.getAndSet(end);
         var _ = previousEnd.runAfterBothAsync(turnEnd, () -> end.complete(null));
         var _ = scope.await(previousEnd);
-        while (quietPeriodEndNanos - System.nanoTime() > 0) {
-            scope.sleep(Duration.ofNanos(quietPeriodEndNanos - System.nanoTime()));
+        while (quietPeriodEndNanos - clock.getAsLong() > 0 && deadlineNanos - clock.getAsLong() > 0) {
+            scope.sleep(POLL_INTERVAL);
         }
     }
 }

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -61,14 +64,31 @@ class CrashHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Any loss during an isolated attempt is attributed to it",
-            withExceptions = FinalFailure.class)
-    void lossesWithinTenSecondsFailNoStage() {
-        endWorker("worker-0", RUN_TIME);
-        endWorker("worker-1", RUN_TIME);
+    void noTurnStartsWithinTenSecondsOfALossUnlessLossesContinue() {
+        AtomicLong seconds = new AtomicLong();
+        CrashIsolation isolation = new CrashIsolation(() -> TimeUnit.SECONDS.toNanos(seconds.get()));
+        WorkerSession worker = startWorker("worker-0");
+        worker.getConnection().close("lost");
+        isolation.recordLoss(worker);
+        seconds.set(9);
 
-        assertThat(endWorker("worker-2", RUN_TIME)).isPositive();
+        CompletableFuture<Void> turn = CompletableFuture.runAsync(
+                () -> isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), new CompletableFuture<Void>()),
+                Thread::startVirtualThread);
+
+        assertThat(turn).failsWithin(Duration.ofMillis(200)).withThrowableOfType(TimeoutException.class);
+        Polling.waitUntil("the turn starts", () -> {
+            isolation.recordLoss(worker);
+            seconds.addAndGet(9);
+            return turn.isDone();
+        });
+    }
+
+    @Test
+    void aStageThatRanLongerThanATurnDoesNotWaitForOne() {
+        endWorker("worker-0", Duration.ofMinutes(5));
+
+        assertThat(endWorker("worker-1", Duration.ofMinutes(5))).isZero();
     }
 
     @Test
@@ -94,7 +114,7 @@ class CrashHistoryTest {
 
     @Test
     void aCancelledSuspectDoesNotLetTheNextOneStartEarly() {
-        CrashIsolation isolation = new CrashIsolation();
+        CrashIsolation isolation = new CrashIsolation(System::nanoTime);
         CompletableFuture<Void> firstTurnEnd = new CompletableFuture<>();
         isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), firstTurnEnd);
         QueryScope cancelled = new QueryScope(QueryOwner.SYSTEM);
