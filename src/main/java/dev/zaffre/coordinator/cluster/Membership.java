@@ -111,9 +111,7 @@ public final class Membership {
     private Empty addWorker(Connection connection, Join join) {
         WorkerSession session = new WorkerSession(connection, join, isDrained, hasDiskFailed);
         WorkerSession previous = sessionsById.get(session.getId());
-        if (previous != null
-                && !previous.isLost()
-                && !previous.getAddress().equals(join.address())) {
+        if (previous != null && !previous.isLost() && !previous.getAddress().equals(join.address())) {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION,
                     "The worker at " + previous.getAddress() + " already has the id " + session.getId());
