@@ -155,8 +155,8 @@ public final class QueryParser {
                 rootSchema, List.of(SCHEMA_NAME), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
         SqlValidator validator = new NameValidator(catalogReader, source, columnNames, mergedColumnTypes);
         try {
-            SqlNode query = validator.validate(
-                    new QueryNormalizer(source, columnNames, functionNames).normalize(parseText(source)));
+            SqlNode query = validator.validate(ShadowingAliases.renameTables(
+                    new QueryNormalizer(source, columnNames, functionNames).normalize(parseText(source))));
             RelationConverter converter = new RelationConverter(validator, catalogReader);
             return new Tree(converter.convert(query), converter.getRepeatedLineNumbers(), columnNames.listNames(query));
         } catch (CalciteContextException e) {
@@ -184,7 +184,8 @@ public final class QueryParser {
     }
 
     private static ZaffreException toValidationError(CalciteContextException error, Position position) {
-        String message = String.valueOf(requireNonNull(error.getCause()).getMessage());
+        String message = ShadowingAliases.restoreNames(
+                String.valueOf(requireNonNull(error.getCause()).getMessage()));
         return message.startsWith("Object '")
                 ? new UnknownTableException(position, message.replaceFirst("Object", "Table"))
                 : position.createError(ErrorCode.INVALID_SQL, message);
