@@ -31,7 +31,7 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
             if (type.isDateOrInteger()) {
                 probeCount++;
                 Type otherType = type.type().equals(Type.DATE) ? Type.INTEGER : Type.DATE;
-                boolean acceptsBoth = describeWithType(types.size(), List.of(index), otherType)
+                boolean acceptsBoth = describeWithType(createNulls(types.size()), List.of(index), otherType)
                         .isPresent();
                 resolvedTypes.set(index, new ParameterType(type.type(), type.conversion(), acceptsBoth));
             }
@@ -55,7 +55,34 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
         }
     }
 
+    /** Throws INVALID_VALUE if a division truncates only because the {@code values} at some of {@code indexes} are integers. */
+    void checkDividedValues(List<Literal> values, List<Integer> indexes) {
+        if (indexes.isEmpty()) {
+            return;
+        }
+        int divisionCount = describer.apply(new SqlStatement(sql, values)).integerDivisionCount();
+        for (int index : indexes) {
+            if (indexes.size() > MAX_PROBE_COUNT || reachesDivision(values, List.of(index), divisionCount)) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE,
+                        "Parameter " + (index + 1)
+                                + " is a whole number that was sent as a DOUBLE, which does not tell whether"
+                                + " the division truncates; cast the parameter, as in ?::int or ?::double");
+            }
+        }
+    }
+
     /** A number reaches a division of integers if the statement has fewer of those when that number is a decimal. */
+    private boolean reachesDivision(List<Literal> values, List<Integer> indexes, int divisionCount) {
+        return describeWithType(values, indexes, Type.decimal(2, 1))
+                .filter(probe -> probe.integerDivisionCount() < divisionCount)
+                .isPresent();
+    }
+
+    private static List<Literal> createNulls(int count) {
+        return Collections.nCopies(count, new Literal(Type.VARCHAR, null));
+    }
+
     private List<ParameterType> markDividedNumbers(StatementDescription description) {
         List<ParameterType> types = new ArrayList<>(description.parameterTypes());
         List<Integer> exactIndexes = IntStream.range(0, types.size())
@@ -67,9 +94,7 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
         }
         for (List<Integer> indexes :
                 Lists.partition(exactIndexes, Math.ceilDiv(exactIndexes.size(), MAX_PROBE_COUNT))) {
-            if (describeWithType(types.size(), indexes, Type.decimal(2, 1))
-                    .filter(probe -> probe.integerDivisionCount() < description.integerDivisionCount())
-                    .isPresent()) {
+            if (reachesDivision(createNulls(types.size()), indexes, description.integerDivisionCount())) {
                 for (int index : indexes) {
                     types.set(
                             index,
@@ -84,8 +109,9 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
     }
 
     /** Describes the statement with {@code type} for the parameters at {@code indexes}, if it is valid with that. */
-    private Optional<StatementDescription> describeWithType(int parameterCount, List<Integer> indexes, Type type) {
-        List<Literal> values = new ArrayList<>(Collections.nCopies(parameterCount, new Literal(Type.VARCHAR, null)));
+    private Optional<StatementDescription> describeWithType(
+            List<Literal> originalValues, List<Integer> indexes, Type type) {
+        List<Literal> values = new ArrayList<>(originalValues);
         indexes.forEach(index -> values.set(index, new Literal(type, null)));
         try {
             return Optional.of(describer.apply(new SqlStatement(sql, values)));

@@ -60,6 +60,13 @@ final class ParameterFields {
                 && Conversion.COMPARED.name().equals(readConversion(field));
     }
 
+    /** Returns whether the sent {@code value} reaches a division, and may have been bound as an integer or as a fraction. */
+    static boolean isDividedWholeNumber(org.apache.arrow.flatbuf.Field field, @Nullable Object value) {
+        return value instanceof Double number
+                && number == Math.rint(number)
+                && Conversion.DIVIDED.name().equals(readConversion(field));
+    }
+
     private static @Nullable String readConversion(org.apache.arrow.flatbuf.Field field) {
         return field.customMetadataLength() == 1
                         && CONVERSION_KEY.equals(field.customMetadata(0).key())

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ParameterReader {
     private final List<@Nullable Object> values = new ArrayList<>();
     private final Set<Integer> roundedIndexes = new HashSet<>();
+    private final Set<Integer> dividedIndexes = new HashSet<>();
     private @Nullable Schema schema;
     private long rowCount;
 
@@ -51,6 +52,11 @@ final class ParameterReader {
         return values;
     }
 
+    /** Returns the indexes of the values that {@link ParameterFields#isDividedWholeNumber} holds for. */
+    Set<Integer> getDividedIndexes() {
+        return dividedIndexes;
+    }
+
     /** Returns the indexes of the values that {@link ParameterFields#isRoundedComparand} holds for. */
     Set<Integer> getRoundedIndexes() {
         return roundedIndexes;
@@ -74,6 +80,9 @@ final class ParameterReader {
                 values.add(ParameterFields.restoreValue(field, value));
                 if (ParameterFields.isRoundedComparand(field, value)) {
                     roundedIndexes.add(index);
+                }
+                if (ParameterFields.isDividedWholeNumber(field, value)) {
+                    dividedIndexes.add(index);
                 }
             }
         }

@@ -66,7 +66,9 @@ final class ParameterUpload implements StreamObserver<FlightData> {
             }
             ByteString result = DoPutPreparedStatementResult.newBuilder()
                     .setPreparedStatementHandle(StatementHandles.encodeHandle(
-                            SqlStatement.create(sql, reader.getValues()), reader.getRoundedIndexes()))
+                            SqlStatement.create(sql, reader.getValues()),
+                            reader.getRoundedIndexes(),
+                            reader.getDividedIndexes()))
                     .build()
                     .toByteString();
             results.onNext(PutResult.newBuilder().setAppMetadata(result).build());

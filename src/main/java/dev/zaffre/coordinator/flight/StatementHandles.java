@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,22 +26,37 @@ final class StatementHandles {
     /** The digits, a sign, a leading zero and a point. Parsing takes quadratic time. */
     private static final int MAX_DECIMAL_LENGTH = Type.MAX_PRECISION + 3;
 
-    /** The values at {@code roundedIndexes} may have been rounded, which was harmless when they were prepared. */
-    record BoundStatement(SqlStatement statement, List<Integer> roundedIndexes) {}
+    /**
+     * The values at {@code roundedIndexes} may have been rounded, which was harmless when they were prepared. The integers
+     * at {@code dividedIndexes} may have been bound as fractions.
+     */
+    record BoundStatement(SqlStatement statement, List<Integer> roundedIndexes, List<Integer> dividedIndexes) {}
 
-    private record Content(String sql, List<Parameter> parameters) {}
+    private record Content(String sql, List<Parameter> parameters) {
+        List<Integer> listIndexes(Predicate<Parameter> filter) {
+            return IntStream.range(0, parameters.size())
+                    .filter(index -> filter.test(parameters.get(index)))
+                    .boxed()
+                    .toList();
+        }
+    }
 
     private record Parameter(
             Type type,
             @Nullable String text,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRounded) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRounded,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDivided) {}
 
     private StatementHandles() {}
 
-    static ByteString encodeHandle(SqlStatement statement, Set<Integer> roundedIndexes) {
+    static ByteString encodeHandle(SqlStatement statement, Set<Integer> roundedIndexes, Set<Integer> dividedIndexes) {
         List<Parameter> parameters = new ArrayList<>();
         for (Literal literal : statement.parameters()) {
-            parameters.add(new Parameter(literal.type(), literal.text(), roundedIndexes.contains(parameters.size())));
+            parameters.add(new Parameter(
+                    literal.type(),
+                    literal.text(),
+                    roundedIndexes.contains(parameters.size()),
+                    dividedIndexes.contains(parameters.size())));
         }
         return ByteString.copyFromUtf8(
                 Json.TEXT.valueToTree(new Content(statement.text(), parameters)).toString());
@@ -54,10 +70,8 @@ final class StatementHandles {
             content.parameters().forEach(parameter -> values.add(parseValue(parameter)));
             return new BoundStatement(
                     SqlStatement.create(requireNonNull(content.sql()), values),
-                    IntStream.range(0, values.size())
-                            .filter(index -> content.parameters().get(index).isRounded())
-                            .boxed()
-                            .toList());
+                    content.listIndexes(Parameter::isRounded),
+                    content.listIndexes(Parameter::isDivided));
         } catch (IOException | RuntimeException e) {
             throw new ZaffreException(ErrorCode.INVALID_REQUEST, "The prepared statement handle is malformed", e);
         }

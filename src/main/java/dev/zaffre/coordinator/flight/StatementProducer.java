@@ -78,10 +78,12 @@ final class StatementProducer extends MetadataProducer {
     public FlightInfo getFlightInfoPreparedStatement(
             CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
         BoundStatement bound = StatementHandles.decodeHandle(command.getPreparedStatementHandle());
+        ParameterChecks checks = createChecks(bound.statement().text(), context);
+        checks.checkDividedValues(bound.statement().parameters(), bound.dividedIndexes());
         Query query = submitQuery(bound.statement(), context);
         try {
             // A check before the submission would miss a table change between the two.
-            createChecks(bound.statement().text(), context).checkRoundedValues(bound.roundedIndexes());
+            checks.checkRoundedValues(bound.roundedIndexes());
         } catch (RuntimeException e) {
             registry.deleteQuery(query);
             throw e;
@@ -117,7 +119,7 @@ final class StatementProducer extends MetadataProducer {
         List<ParameterType> types = createChecks(request.getQuery(), context).resolveAmbiguities(description);
         ActionCreatePreparedStatementResult result = ActionCreatePreparedStatementResult.newBuilder()
                 .setPreparedStatementHandle(
-                        StatementHandles.encodeHandle(new SqlStatement(request.getQuery()), Set.of()))
+                        StatementHandles.encodeHandle(new SqlStatement(request.getQuery()), Set.of(), Set.of()))
                 .setDatasetSchema(serializeSchema(FlightSchemas.describeColumns(description.columns())))
                 .setParameterSchema(serializeSchema(ParameterFields.describeParameters(types, context)))
                 .build();

@@ -20,9 +20,13 @@ final class SessionParameters {
     /** JDBC sends its JVM's time zone unasked, and is told that the session's is UTC. */
     private static final Pattern IGNORED_STARTUP_KEY = Pattern.compile("(?i)user|database|options|timezone|_pq_\\..*");
 
-    /** A backslash escapes the next character of a value. */
+    /**
+     * A backslash escapes the next character of a value. The switches have no effect: {@code -e} sets the field order of
+     * dates that are not ISO, and {@code -d} the detail of the server's log.
+     */
     private static final Pattern STARTUP_OPTION =
-            Pattern.compile("(?:-c\\s*+|--)(?<key>[\\w.-]++)=(?<value>(?:[^\\s\\\\]++|\\\\.)*+)\\s*+");
+            Pattern.compile("(?:-c\\s*+|--)(?<key>[\\w.-]++)=(?<value>(?:[^\\s\\\\]++|\\\\.)*+)\\s*+"
+                    + "|-(?:e|d\\s*+\\d++)(?:\\s++|$)");
 
     private static final Pattern DURATION = Pattern.compile("(\\d+) ?(\\w*)");
 
@@ -125,7 +129,7 @@ final class SessionParameters {
                         "options has '" + options.substring(offset) + "', expected -c name=value or --name=value");
             }
             // As in PostgreSQL, a qualified name is accepted without a definition.
-            if (!option.group("key").contains(".")) {
+            if (option.group("key") != null && !option.group("key").contains(".")) {
                 setInitialValue(
                         option.group("key").replace('-', '_'),
                         option.group("value").replaceAll("\\\\(.)", "$1"));

@@ -86,6 +86,9 @@ record FrameBinder(WindowDefinition definition, List<OrderKey> order, Expression
     }
 
     private static Expression requireNonNegative(Expression offset) {
+        if (Functions.mayBeUnboundParameter(offset)) {
+            return offset;
+        }
         if (isConstant(offset, Double.NaN)
                 || !Operators.bind(">=", List.of(offset, toLiteral(0))).equals(Scalars.TRUE)) {
             throw createInvalidError("The offset of a frame must be a constant that is not NULL, NaN or negative");

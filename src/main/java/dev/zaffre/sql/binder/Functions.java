@@ -345,9 +345,13 @@ final class Functions {
         return value.type().equals(BOOLEAN) ? call(ScalarFunction.LEFT, VARCHAR, text, toLiteral(1)) : text;
     }
 
+    /** Returns 1 for a described parameter without a value. */
     static long requireConstantInteger(Expression value, String description) {
         if (Coercions.coerce(value, BIGINT) instanceof Literal literal && literal.getValue() instanceof Long number) {
             return number;
+        }
+        if (mayBeUnboundParameter(value)) {
+            return 1;
         }
         throw createUnsupportedError(description + " must be an integer constant");
     }
@@ -365,11 +369,14 @@ final class Functions {
         throw createUnsupportedError(description + " must be a string constant");
     }
 
-    /** Returns {@code sampleText} for a described parameter without a value. The result's type must not depend on it. */
+    /** Returns {@code sampleText} for a described parameter without a value. */
     static String requireConstantText(Expression value, String description, String sampleText) {
-        return ParameterContexts.isUnresolved(value) && ((Literal) value).text() == null
-                ? sampleText
-                : requireConstantText(value, description);
+        return mayBeUnboundParameter(value) ? sampleText : requireConstantText(value, description);
+    }
+
+    /** A statement is described with NULL for each parameter, so only its execution can refuse a NULL. */
+    static boolean mayBeUnboundParameter(Expression value) {
+        return ParameterContexts.isRecording() && isNull(value);
     }
 
     private static Expression callUnified(ScalarFunction function, List<Expression> arguments) {

@@ -38,7 +38,7 @@ final class TimeFunctions {
             return wholeUnits;
         }
         Expression microseconds = call(ScalarFunction.EXTRACT, BIGINT, toLiteral("microsecond"), time);
-        return switch (requireConstantText(arguments.getFirst(), "A date or time field")
+        return switch (requireConstantText(arguments.getFirst(), "A date or time field", "day")
                 .toLowerCase(Locale.ROOT)) {
             case "second", "seconds" -> Arithmetic.shiftPoint(microseconds, Type.decimal(8, 6));
             case "millisecond", "milliseconds" -> Arithmetic.shiftPoint(microseconds, Type.decimal(8, 3));
@@ -94,7 +94,8 @@ final class TimeFunctions {
 
     private static Interval bindUnit(Expression name) {
         return Interval.createField(
-                BigDecimal.ONE, requireConstantText(name, "A unit of time").toLowerCase(Locale.ROOT));
+                BigDecimal.ONE,
+                requireConstantText(name, "A unit of time", "day").toLowerCase(Locale.ROOT));
     }
 
     private static Expression countMonths(Expression earlier, Expression later) {

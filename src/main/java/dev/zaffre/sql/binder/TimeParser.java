@@ -67,7 +67,8 @@ final class TimeParser {
     static Expression bind(List<Expression> arguments) {
         return new TimeParser(
                         Coercions.coerce(arguments.getFirst(), Type.VARCHAR),
-                        Functions.requireConstantText(arguments.getLast(), "The format of to_date or to_timestamp"))
+                        Functions.requireConstantText(
+                                arguments.getLast(), "The format of to_date or to_timestamp", "YYYY"))
                 .bindTimestamp();
     }
 

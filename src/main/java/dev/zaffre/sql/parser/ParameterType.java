@@ -38,12 +38,6 @@ public record ParameterType(Type type, Conversion conversion, boolean isDateOrIn
         public Number restoreNumber(double value) {
             if (!mayBeRounded(value)) {
                 BigDecimal number = BigDecimal.valueOf(value).stripTrailingZeros();
-                if (number.scale() <= 0 && this == DIVIDED) {
-                    throw new ZaffreException(
-                            ErrorCode.INVALID_VALUE,
-                            "The parameter value " + value + " was sent as a DOUBLE, which does not tell whether"
-                                    + " the division truncates; cast the parameter, as in ?::int or ?::double");
-                }
                 if (number.scale() <= 0) {
                     return (long) value;
                 }

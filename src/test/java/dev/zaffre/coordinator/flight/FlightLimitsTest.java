@@ -123,7 +123,8 @@ class FlightLimitsTest {
     void openUploadsBeyondTheHeapLimitAreBusy() {
         startCluster(Map.of("query.heap_limit", "32MB"));
         CommandPreparedStatementQuery command = CommandPreparedStatementQuery.newBuilder()
-                .setPreparedStatementHandle(StatementHandles.encodeHandle(new SqlStatement("SELECT ?"), Set.of()))
+                .setPreparedStatementHandle(
+                        StatementHandles.encodeHandle(new SqlStatement("SELECT ?"), Set.of(), Set.of()))
                 .build();
         Flight.FlightData message = Flight.FlightData.newBuilder()
                 .setFlightDescriptor(createDescriptor(Any.pack(command)))

@@ -164,6 +164,25 @@ class JdbcDriverTest {
     }
 
     @Test
+    void aWholeNumberNeedsNoCastIfTheDivisionHasOneMeaning() throws SQLException {
+        String source = " FROM (VALUES (7), (0)) t(quantity) WHERE quantity > 0";
+        assertThat(runPrepared("SELECT quantity * ? / ? = 5.25" + source, 1.5, 2))
+                .containsExactly("true");
+        assertThat(runPrepared("SELECT left('abcde', quantity / ?)" + source, 2))
+                .containsExactly("abc");
+        assertThatThrownBy(() -> runPrepared("SELECT left('abcde', quantity / ?), quantity / ?" + source, 2, 2))
+                .hasStackTraceContaining("Parameter 2 is a whole number");
+    }
+
+    @Test
+    void aUnitOfTimeCanBeAParameter() throws SQLException {
+        assertThat(runPrepared("SELECT date_add(?, 1, DATE '2026-01-01')::text", "month"))
+                .containsExactly("2026-02-01");
+        assertThat(runPrepared("SELECT date_diff(?, DATE '2026-01-01', DATE '2026-01-02')", "hour"))
+                .containsExactly("24");
+    }
+
+    @Test
     void aValueThatTheDriverMakesAmbiguousNeedsACast() throws SQLException {
         String source = " FROM (VALUES (7, DATE '2026-01-10'), (0, NULL)) t(quantity, sale_date) WHERE quantity > 0";
         for (String expression : List.of("quantity / ?", "quantity * ? / 4")) {
@@ -351,9 +370,11 @@ class JdbcDriverTest {
         }
     }
 
-    private static List<String> runPrepared(String sql, Object value) throws SQLException {
+    private static List<String> runPrepared(String sql, Object... values) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            statement.setObject(1, value);
+            for (int index = 0; index < values.length; index++) {
+                statement.setObject(index + 1, values[index]);
+            }
             return readRows(statement.executeQuery());
         }
     }

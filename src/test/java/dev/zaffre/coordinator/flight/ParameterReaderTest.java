@@ -168,7 +168,7 @@ class ParameterReaderTest {
     }
 
     private static ByteString bindValues(Upload upload) {
-        return StatementHandles.encodeHandle(SqlStatement.create("SELECT ?", readValues(upload)), Set.of());
+        return StatementHandles.encodeHandle(SqlStatement.create("SELECT ?", readValues(upload)), Set.of(), Set.of());
     }
 
     private static List<Object> readValues(Upload upload) {

@@ -291,8 +291,8 @@ class PostgresClientsTest {
     @Test
     void aStartupOptionIsAppliedOrRefused() throws SQLException {
         connection.close();
-        connection =
-                DriverManager.getConnection("jdbc:" + url + "&options=--statement-timeout=9min%20-c%20app.tenant=1");
+        connection = DriverManager.getConnection(
+                "jdbc:" + url + "&options=-e%20--statement-timeout=9min%20-d%200%20-c%20app.tenant=1");
         assertThat(runSql("SHOW statement_timeout")).containsExactly("9min");
         assertThatThrownBy(() -> DriverManager.getConnection("jdbc:" + url + "&options=statement_timeout=9s")
                         .close())

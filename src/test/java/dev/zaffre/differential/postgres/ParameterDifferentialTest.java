@@ -187,6 +187,11 @@ class ParameterDifferentialTest {
             to_char(sold_at, ?)               | HH24
             sold_at::timestamptz AT TIME ZONE ? | UTC
             id::text ~ ?                      | ^2
+            date_part(?, sold_at)             | hour
+            date_trunc(?::text, sold_at)      | hour
+            to_date('2026 02', ?)             | YYYY MM
+            ntile(?::int) OVER ()             | 2
+            count(*) OVER (ROWS ? PRECEDING)  | 2
             """)
     void aParameterThatMustBeConstantIsDescribed(String expression, String value) throws SQLException {
         String sql = "SELECT (" + expression + ")::text FROM sample WHERE id = 20";
