@@ -9,9 +9,8 @@ stored, a join still missed a decimal beyond its precision, and distinct strings
 rejected, because the source may be gone. A table of stored format 3 has such bounds only once its files have been converted in the
 background, and no type holds more than 38 digits.
 
-Invalid UTF-8 remains, and no fix was attempted. Replacing the bytes merges strings, and refusing them removes the Arrow page, from which
-a user can recover them.
+Invalid UTF-8 was [fixed later](invalid-utf8-merged-strings.md).
 
 **Cost.** Such a column changes its type, and its table its version, so its images are built again. Speed was not measured.
 
-**Test.** `UpgradedValuesTest`, on directories that the previous release wrote; `storedStringsWithInvalidUtf8StayDistinct` is expected to fail.
+**Test.** `UpgradedValuesTest`, on directories that the previous release wrote.

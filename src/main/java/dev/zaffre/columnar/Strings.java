@@ -1,5 +1,7 @@
 package dev.zaffre.columnar;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.lang.foreign.Arena;
@@ -14,6 +16,8 @@ public final class Strings {
     /** A valid address for the empty string, which also fills the slots of NULL rows. */
     public static final long EMPTY_ADDRESS =
             Arena.global().allocate(Buffer.PADDING).address();
+
+    private static final long NON_ASCII_BITS = 0x8080_8080_8080_8080L;
 
     private Strings() {}
 
@@ -100,6 +104,55 @@ public final class Strings {
             hash = Hashing.combine(hash, NativeMemory.getLong(address + offset));
         }
         return Hashing.combine(hash, getPartialWord(address + offset, length - offset));
+    }
+
+    /** Throws INVALID_VALUE if {@code values} is a VARCHAR with invalid UTF-8, which tables store as their files have it. */
+    public static void requireUtf8(Vector values, int rowCount) {
+        if (values.type().kind() == Type.Kind.VARCHAR) {
+            for (int row = 0; row < rowCount; row++) {
+                if (!values.isNull(row)) {
+                    requireUtf8(values.getStringAddress(row), values.getStringLength(row));
+                }
+            }
+        }
+    }
+
+    public static void requireUtf8(long address, int length) {
+        int offset = 0;
+        while (offset < length) {
+            int asciiCount = Long.numberOfTrailingZeros(NativeMemory.getLong(address + offset) & NON_ASCII_BITS) / 8;
+            int byteCount = asciiCount > 0 ? asciiCount : getSequenceLength(address + offset, length - offset);
+            if (asciiCount == 0 && byteCount == 1) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE,
+                        "A VARCHAR value is not valid UTF-8: byte 0x%02x at offset %d. Cast its column to bytea to read the bytes"
+                                .formatted(NativeMemory.getByte(address + offset), offset));
+            }
+            offset += byteCount;
+        }
+    }
+
+    /** Returns the length of the valid multi-byte UTF-8 sequence at {@code source}, or else 1. */
+    public static int getSequenceLength(long source, long availableCount) {
+        int first = NativeMemory.getByte(source) & 0xFF;
+        int length = Integer.numberOfLeadingZeros(~first << 24);
+        if (first < 0xC2 || first > 0xF4 || length > availableCount) {
+            return 1;
+        }
+        int codePoint = first & (0x7F >>> length);
+        for (int index = 1; index < length; index++) {
+            int next = NativeMemory.getByte(source + index);
+            if ((next & 0xC0) != 0x80) {
+                return 1;
+            }
+            codePoint = (codePoint << 6) | (next & 0x3F);
+        }
+        boolean isValid = switch (length) {
+            case 3 -> codePoint >= 0x800 && !Character.isSurrogate((char) codePoint);
+            case 4 -> Character.isSupplementaryCodePoint(codePoint);
+            default -> true;
+        };
+        return isValid ? length : 1;
     }
 
     /** Returns the first {@code byteCount} bytes at {@code address}, where {@code byteCount} is below 8. */

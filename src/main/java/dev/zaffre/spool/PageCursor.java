@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -52,7 +53,7 @@ public final class PageCursor implements AutoCloseable {
 
     /**
      * Returns the next rows, with flat strings, valid until the next call. It throws if the rows have been discarded
-     * or the query has failed. A corrupt segment fails the query.
+     * or the query has failed. A corrupt segment or invalid UTF-8 fails the query.
      */
     public Batch readBatch() {
         try {
@@ -100,7 +101,18 @@ public final class PageCursor implements AutoCloseable {
         }
         decodedRows = decodedRows.slice(batch.rowCount(), decodedRows.rowCount() - batch.rowCount());
         nextRow += batch.rowCount();
+        requireValidText(batch);
         return batch;
+    }
+
+    private void requireValidText(Batch batch) {
+        try {
+            batch.columns().forEach(column -> Strings.requireUtf8(column, batch.rowCount()));
+        } catch (ZaffreException e) {
+            // If the response has begun, only the next request can report the error.
+            result.abortResult(e);
+            throw e;
+        }
     }
 
     private void openNextFrame() {

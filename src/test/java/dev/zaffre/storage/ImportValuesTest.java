@@ -130,13 +130,27 @@ class ImportValuesTest {
     /** Each case overwrites the bytes of the value. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            'caffe'                            | 6361666665 | 63616666e8 | UTF-8 string
             12.34::DECIMAL(4,2)                | d2040000   | d2040100   | DECIMAL(4,2)
             1234::SMALLINT                     | d2040000   | d2040100   | SMALLINT
             18446744073709551616::DECIMAL(20,0) | 00000001000000 | 007f0001000000 | DECIMAL(20,0)
             """)
     void aValueOutsideItsTypeIsRefused(String value, String original, String replacement, String expectedType)
             throws IOException {
+        writeAlteredFile(value, original, replacement);
+
+        assertThatThrownBy(() -> addTable("")).hasMessageContainingAll("a.parquet", "column v", expectedType);
+    }
+
+    @Test
+    void aStringWithInvalidUtf8IsImported() throws IOException {
+        writeAlteredFile("'caffe'", "6361666665", "63616666e8");
+
+        addTable("");
+
+        assertThat(readRows()).hasSize(1);
+    }
+
+    private void writeAlteredFile(String value, String original, String replacement) throws IOException {
         Path file = directory.resolve("a.parquet");
         writeFile("a.parquet", "SELECT " + value + " AS v", "COMPRESSION uncompressed");
         Files.write(
@@ -145,8 +159,6 @@ class ImportValuesTest {
                         .parseHex(HexFormat.of()
                                 .formatHex(Files.readAllBytes(file))
                                 .replace(original, replacement)));
-
-        assertThatThrownBy(() -> addTable("")).hasMessageContainingAll("a.parquet", "column v", expectedType);
     }
 
     /** The unscaled value is 2^64 + 1, in 16 bytes. */

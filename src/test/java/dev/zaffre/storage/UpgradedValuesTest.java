@@ -3,13 +3,17 @@ package dev.zaffre.storage;
 import static dev.zaffre.storage.StorageCluster.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestCodec;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -21,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values outside their column's type, which the previous release imported. */
 class UpgradedValuesTest {
@@ -42,10 +45,31 @@ class UpgradedValuesTest {
 
     /** The table has the bytes 0xE8 and 0xE9. */
     @Test
-    @ExpectedToFail("Each byte of stored invalid UTF-8 is read as U+FFFD")
-    void storedStringsWithInvalidUtf8StayDistinct(@TempDir Path root) throws IOException {
-        try (StorageCluster cluster = startUpgradedCluster(root)) {
-            assertThat(cluster.readTable("strings")).hasSize(2).doesNotHaveDuplicates();
+    void storedStringsWithInvalidUtf8StayDistinct(@TempDir Path root, @TempDir Path dataDirectory) throws IOException {
+        startUpgradedCluster(root).close();
+        try (TestCluster cluster = TestCluster.start(dataDirectory, root, 1, List.of(), Map.of());
+                ZaffreClient client = cluster.createClient()) {
+            assertThat(QueryRows.fetchAll(client, "SELECT v::bytea FROM strings ORDER BY v"))
+                    .hasSize(2)
+                    .doesNotHaveDuplicates();
+            assertThat(QueryRows.fetchCount(
+                            client, "SELECT count(DISTINCT v) FROM strings WHERE v::bytea IN (x'e8', x'e9')"))
+                    .isEqualTo(2);
+            for (String expression : List.of(
+                    "v",
+                    "left(v, 1)",
+                    "upper(v) = ''",
+                    "ascii(v)",
+                    "length(v)",
+                    "substr(v, 2)",
+                    "v ~ '.'",
+                    "v LIKE '_'",
+                    "reverse(v) = ''",
+                    "lpad(v, 2) = ''")) {
+                QueryRows.assertFailure(
+                        ErrorCode.INVALID_VALUE,
+                        () -> QueryRows.fetchAll(client, "SELECT " + expression + " FROM strings"));
+            }
         }
     }
 

@@ -3,10 +3,11 @@ package dev.zaffre.coordinator.http;
 import static dev.zaffre.coordinator.http.TextValues.HIGH_BITS;
 import static dev.zaffre.coordinator.http.TextValues.LOW_BITS;
 
+import dev.zaffre.columnar.Strings;
 import dev.zaffre.memory.NativeMemory;
 import java.util.HexFormat;
 
-/** Writes bytes as a JSON string. Each byte that is not part of a valid UTF-8 sequence becomes U+FFFD. */
+/** Writes valid UTF-8 as a JSON string. */
 final class JsonStrings {
     private static final String SHORT_ESCAPED = "\"\\\b\f\n\r\t";
     private static final String SHORT_ESCAPES = "\"\\bfnrt";
@@ -35,7 +36,7 @@ final class JsonStrings {
             source += copiedCount;
             target += copiedCount;
             if (plainCount < 8 && source < sourceEnd) {
-                int sequenceLength = getSequenceLength(source, sourceEnd - source);
+                int sequenceLength = Strings.getSequenceLength(source, sourceEnd - source);
                 target = writeSpecial(source, sequenceLength, target);
                 source += sequenceLength;
             }
@@ -51,29 +52,6 @@ final class JsonStrings {
         return Long.numberOfTrailingZeros((word | quotes | backslashes | controls) & HIGH_BITS) >>> 3;
     }
 
-    /** Returns the length of the valid multi-byte sequence at {@code source}, or else 1. */
-    private static int getSequenceLength(long source, long availableCount) {
-        int first = NativeMemory.getByte(source) & 0xFF;
-        int length = Integer.numberOfLeadingZeros(~first << 24);
-        if (first < 0xC2 || first > 0xF4 || length > availableCount) {
-            return 1;
-        }
-        int codePoint = first & (0x7F >>> length);
-        for (int index = 1; index < length; index++) {
-            int next = NativeMemory.getByte(source + index);
-            if ((next & 0xC0) != 0x80) {
-                return 1;
-            }
-            codePoint = (codePoint << 6) | (next & 0x3F);
-        }
-        boolean isValid = switch (length) {
-            case 3 -> codePoint >= 0x800 && !Character.isSurrogate((char) codePoint);
-            case 4 -> Character.isSupplementaryCodePoint(codePoint);
-            default -> true;
-        };
-        return isValid ? length : 1;
-    }
-
     private static long writeSpecial(long source, int sequenceLength, long target) {
         if (sequenceLength > 1) {
             NativeMemory.setInt(target, NativeMemory.getInt(source));
@@ -85,7 +63,6 @@ final class JsonStrings {
         if (escapeIndex >= 0) {
             return TextValues.writeCharacter(SHORT_ESCAPES.charAt(escapeIndex), escapeAddress);
         }
-        return TextValues.writeAscii(
-                character < 0 ? "ufffd" : "u00" + HexFormat.of().toHexDigits(character), escapeAddress);
+        return TextValues.writeAscii("u00" + HexFormat.of().toHexDigits(character), escapeAddress);
     }
 }

@@ -1,6 +1,5 @@
 package dev.zaffre.storage.conversion;
 
-import com.google.common.base.Utf8;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Int128;
@@ -9,15 +8,12 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.memory.NativeMemory;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Refuses imported values outside their column's type. Parquet can represent them, but queries rely on the type. */
+/** Refuses imported numbers outside their column's type. Parquet can represent them, but queries rely on the type. */
 final class ValueValidator {
-    private static final long NON_ASCII_BITS = 0x8080_8080_8080_8080L;
-
     private ValueValidator() {}
 
     /** Throws DATA_CORRUPT, with {@code fileName}, unless each value of {@code rows} is valid for its one of {@code columns}. */
@@ -28,10 +24,7 @@ final class ValueValidator {
                 throw new ZaffreException(
                         ErrorCode.DATA_CORRUPT,
                         "Cannot read file %s: column %s has a value that is not a valid %s"
-                                .formatted(
-                                        fileName,
-                                        column.name(),
-                                        column.type().equals(Type.VARCHAR) ? "UTF-8 string" : column.type()));
+                                .formatted(fileName, column.name(), column.type()));
             }
         }
     }
@@ -45,22 +38,8 @@ final class ValueValidator {
                 type.getLayout() == Layout.LONG
                         ? row -> Int128.fitsPrecision(values.getLong(row), values.getLong(row) >> 63, type.precision())
                         : row -> Int128.fitsPrecision(values.getLow(row), values.getHigh(row), type.precision());
-            case VARCHAR -> row -> isUtf8(values.getStringAddress(row), values.getStringLength(row));
             default -> null;
         };
         return isValid == null || IntStream.range(0, rowCount).allMatch(row -> values.isNull(row) || isValid.test(row));
-    }
-
-    /** Copies the string to the heap only if it is not ASCII. */
-    private static boolean isUtf8(long address, int length) {
-        long bits = 0;
-        int offset = 0;
-        for (; offset + Long.BYTES <= length; offset += Long.BYTES) {
-            bits |= NativeMemory.getLong(address + offset);
-        }
-        for (; offset < length; offset++) {
-            bits |= NativeMemory.getByte(address + offset) & 0xFF;
-        }
-        return (bits & NON_ASCII_BITS) == 0 || Utf8.isWellFormed(NativeMemory.toArray(address, length));
     }
 }

@@ -12,6 +12,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.coordinator.http.ApiHarness.Reply;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.NumberedRows;
@@ -42,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PageFormatTest {
     private static final Pattern CSV_FIELD = Pattern.compile("\\G(?:\"((?:[^\"]++|\"\")*+)\"|([^\",\r\n]+))?(,|\r\n)");
@@ -150,16 +153,15 @@ class PageFormatTest {
         assertThat(api.fetchAs("text/csv", queryId, 7, 1).response().body()).isEmpty();
     }
 
-    @Test
-    void jsonReplacesEachByteOfInvalidUtf8() {
-        List<List<byte[]>> rows = List.of("61ff62", "e282", "c080", "eda080", "f4908080", "e282ac").stream()
-                .map(hex -> List.of(HexFormat.of().parseHex(hex)))
-                .toList();
+    @ParameterizedTest
+    @ValueSource(strings = {"61ff62", "e282", "c080", "eda080", "f4908080", "e282ac6162636465666768a3"})
+    void invalidUtf8FailsItsQuery(String hex) {
+        List<List<byte[]>> rows =
+                List.of(List.of("€".getBytes(UTF_8)), List.of(HexFormat.of().parseHex(hex)));
         String queryId =
                 submitBatches(List.of(Type.VARCHAR), List.of(harness.createBatch(List.of(Type.VARBINARY), rows)));
-        assertThat(api.fetchPage(queryId, 0, 10).readJson().get("rows"))
-                .extracting(row -> row.get(0).asText().replace('\uFFFD', '?'))
-                .containsExactly("a?b", "??", "??", "???", "????", "€");
+        assertThat(api.fetchPage(queryId, 0, 1).readJson().get("rows")).hasToString("[[\"€\"]]");
+        api.fetchPage(queryId, 1, 1).assertError(ErrorCode.INVALID_VALUE);
     }
 
     @Test

@@ -19,6 +19,9 @@ final class LikeKernel implements Kernel {
     private static final long HEAP_BYTES_PER_BYTE = 6;
 
     private final boolean hasConstantPattern;
+    /** Whether the pattern may have the wildcard for one character. Any other pattern only compares bytes. */
+    private final boolean countsCharacters;
+
     private final int escape;
     private final MemoryContext memory;
     private final ByteArena patternBytes;
@@ -29,6 +32,8 @@ final class LikeKernel implements Kernel {
 
     LikeKernel(Call call, MemoryContext memory) {
         hasConstantPattern = call.arguments().get(1) instanceof Literal;
+        countsCharacters =
+                !hasConstantPattern || Kernels.getLiteralText(call, 1).contains("_");
         String escapeText = Kernels.getLiteralText(call, 2);
         if (escapeText.codePointCount(0, escapeText.length()) > 1) {
             throw new ZaffreException(
@@ -44,6 +49,9 @@ final class LikeKernel implements Kernel {
         Vector strings = invocation.getArgument(0);
         Vector patterns = invocation.getArgument(1);
         Buffer output = invocation.output();
+        if (countsCharacters) {
+            Strings.requireUtf8(strings, invocation.rowCount());
+        }
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (invocation.isNull(row)) {
                 continue;

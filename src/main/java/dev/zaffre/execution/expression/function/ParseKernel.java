@@ -1,5 +1,6 @@
 package dev.zaffre.execution.expression.function;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Type;
@@ -48,13 +49,18 @@ final class ParseKernel implements Kernel {
             if (invocation.isNull(row)) {
                 continue;
             }
-            String text = Utf8.decode(invocation.getArgument(0), row);
+            // This charset keeps the bytes of invalid UTF-8.
+            String text = type.equals(Type.VARBINARY)
+                    ? new String(Utf8.getBytes(invocation.getArgument(0), row), ISO_8859_1)
+                    : Utf8.decode(invocation.getArgument(0), row);
             try {
                 parse(text, invocation, row);
             } catch (IllegalArgumentException | DateTimeException e) {
+                String quotedText = new String(Utf8.getBytes(invocation.getArgument(0), row), UTF_8);
                 throw new ZaffreException(
                         ErrorCode.INVALID_VALUE,
-                        "Cannot cast '" + UserText.truncateText(text, MAX_QUOTED_LENGTH) + "' to " + type.getCastName(),
+                        "Cannot cast '" + UserText.truncateText(quotedText, MAX_QUOTED_LENGTH) + "' to "
+                                + type.getCastName(),
                         e);
             }
         }
@@ -173,10 +179,10 @@ final class ParseKernel implements Kernel {
         Matcher escape = BYTE_ESCAPE.matcher(text);
         int position = 0;
         for (; escape.find(); position = escape.end()) {
-            bytes.writeBytes(text.substring(position, escape.start()).getBytes(UTF_8));
+            bytes.writeBytes(text.substring(position, escape.start()).getBytes(ISO_8859_1));
             bytes.write("\\".equals(escape.group(1)) ? '\\' : Integer.parseInt(escape.group(1), 8));
         }
-        bytes.writeBytes(text.substring(position).getBytes(UTF_8));
+        bytes.writeBytes(text.substring(position).getBytes(ISO_8859_1));
         return bytes.toByteArray();
     }
 }

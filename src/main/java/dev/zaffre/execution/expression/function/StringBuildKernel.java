@@ -42,6 +42,7 @@ record StringBuildKernel(ScalarFunction function) implements Kernel {
 
     /** A string that is longer than the requested length is cut on the right. */
     private void pad(Invocation invocation, int row) {
+        invocation.arguments().forEach(argument -> Utf8.requireValidText(argument, row));
         long start = invocation.getArgument(0).getStringAddress(row);
         long length = invocation.getArgument(0).getStringLength(row);
         long paddedCount = Math.max(0, invocation.getArgument(1).getLong(row));
@@ -96,6 +97,7 @@ record StringBuildKernel(ScalarFunction function) implements Kernel {
     }
 
     private static void reverse(Invocation invocation, int row) {
+        Utf8.requireValidText(invocation.getArgument(0), row);
         long start = invocation.getArgument(0).getStringAddress(row);
         long end = start + invocation.getArgument(0).getStringLength(row);
         long target = invocation.allocateString(row, end - start);

@@ -25,7 +25,13 @@ final class StringMeasureKernel implements Kernel {
         Vector strings = invocation.arguments().getFirst();
         Vector searches = invocation.arguments().getLast();
         Buffer output = invocation.output();
+        boolean readsCharacters = function == ScalarFunction.LENGTH
+                || function == ScalarFunction.ASCII
+                || function == ScalarFunction.POSITION;
         for (int row = 0; row < invocation.rowCount(); row++) {
+            if (readsCharacters) {
+                Utf8.requireValidText(strings, row);
+            }
             long start = strings.getStringAddress(row);
             int length = strings.getStringLength(row);
             output.setLong(

@@ -31,6 +31,10 @@ final class StringSliceKernel implements Kernel {
         Vector third = invocation.arguments().size() > 2 ? invocation.getArgument(2) : null;
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (!invocation.isNull(row)) {
+                // A prefix is either right or itself invalid, and the sample of a sort takes one of any key.
+                if (function != ScalarFunction.LEFT || second.getLong(row) < 0) {
+                    Utf8.requireValidText(strings, row);
+                }
                 start = strings.getStringAddress(row);
                 end = start + strings.getStringLength(row);
                 slice(second, third == null ? 2 * MAX_COUNT : getCount(third, row), row);

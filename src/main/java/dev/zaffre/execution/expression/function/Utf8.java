@@ -3,6 +3,7 @@ package dev.zaffre.execution.expression.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Strings;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.Cancellation;
 import dev.zaffre.memory.Buffer;
@@ -34,7 +35,15 @@ final class Utf8 {
     }
 
     static String decode(Vector vector, int row) {
+        requireValidText(vector, row);
         return new String(getBytes(vector, row), UTF_8);
+    }
+
+    /** Throws INVALID_VALUE for a VARCHAR with invalid UTF-8, whose characters are undefined. */
+    static void requireValidText(Vector vector, int row) {
+        if (vector.type().kind() == Type.Kind.VARCHAR && !vector.isNull(row)) {
+            Strings.requireUtf8(vector.getStringAddress(row), vector.getStringLength(row));
+        }
     }
 
     /** Returns the row, up to {@code endRow}, that ends the run of flat strings whose bytes follow those of {@code firstRow}. */

@@ -1,0 +1,25 @@
+# Stored invalid UTF-8 merged distinct strings
+
+**Found by** an independent test of upgrades: the bytes 0xE8 and 0xE9, which an earlier release had stored, were both U+FFFD in JSON.
+`upper`, regular expressions and even the cast to `bytea` replaced them too. The [refusal at import](values-outside-their-type.md) had
+also broken a lookup by a Latin-1 key, and every query on the other columns of such a file.
+
+**Cause.** Only imports validated text. Whatever decoded a string replaced its invalid bytes.
+
+**Fix.** One rule for old and new tables: the bytes are stored exactly, and are refused where they must be characters. `PageCursor`
+checks the rows of every protocol, and fails the query with `INVALID_VALUE`. So do the functions that decode or count characters.
+The cast to `bytea` keeps the bytes. Partition directories are still refused, because their names cannot be stored exactly.
+
+| rejected | reason |
+| --- | --- |
+| Escaping the bytes | Every escape is also a valid string, so values would still merge |
+| Importing the column as `VARBINARY` | One bad value would change the type of a whole table |
+| Checking on the workers, in `OutputOperator` | It also sees the sample of a sort, and rows beyond a limit |
+
+The sample of a sort still replaces such bytes. That only moves partition bounds: 1.6 million random byte strings came back in order.
+
+**Cost.** One more pass over the strings of a result, and over the arguments of those functions. Arrow, CSV and the PostgreSQL protocol
+returned the raw bytes as text, and now need the cast. A node of an earlier release does not check.
+
+**Tests.** `UpgradedValuesTest.storedStringsWithInvalidUtf8StayDistinct`, which now runs queries instead of decoding a scan itself,
+`PageFormatTest.invalidUtf8FailsItsQuery` and `ImportValuesTest.aStringWithInvalidUtf8IsImported`.
