@@ -5,7 +5,7 @@ An independent test of values compared a JDBC timestamp with a derived column `t
 **Cause.** Instants were recognized only by the syntax of the compared expression.
 
 **Fix.** While parameter types are inferred, the binder tracks instants through projections, grouping keys and set operations.
-Results of aggregates and subqueries are not tracked.
+Results of aggregates and subqueries were not tracked until [one rule replaced this](instants-in-every-expression.md).
 
 **Cost.** Not measured.
 

@@ -4,8 +4,14 @@ An independent test of values multiplied a week by a derived column `quantity / 
 
 **Cause.** A `DECIMAL` quotient has 10 decimal places, and only arithmetic directly in the factor was recomputed as `DOUBLE`.
 
-**Fix.** Any other computed factor with 10 or more decimal places is `UNSUPPORTED`, as in the previous release. Arithmetic with fewer stays exact.
+**Failed attempt.** Refusing other factors with 10 to 15 places missed a quotient that was cast to `DOUBLE`, and refused exact decimals.
 
-**Cost.** Such a factor needs `DOUBLE` operands. Speed was not measured.
+**Fix.** `ValueOrigins` follows quotients and averages through every expression and relation. If one reaches a factor, the query is bound
+again with 18 places for all its quotients. Extending only those of the factor would make equal quotients differ. Their products are
+rounded, since 36 places would leave two integer digits. A number of months is rounded to 11 places instead of 9, so that an exact
+0.2857142857 times 7 months stays below 2 months, as in PostgreSQL.
 
-**Test.** `ExpectedValueTest.roundedQuotientIsRefusedAsAnIntervalFactor`.
+**Cost.** Such a query is bound twice, and its quotients need 128 bits and must be below 10^20. Speed was not measured. Where PostgreSQL's
+own `float8` error gives 50.99999999999999 months, the result here is still 51 months.
+
+**Tests.** `ExpectedValueTest.castQuotientIsAnExactIntervalFactor`, and `quotientIsAnExactIntervalFactor`, which replaces the test of the refusal.

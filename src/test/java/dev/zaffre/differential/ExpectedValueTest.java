@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements for which DuckDB is no oracle, because it is less precise or does not accept them. Each returns TRUE. */
 class ExpectedValueTest {
@@ -181,16 +180,27 @@ class ExpectedValueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"w", "w * 1", "coalesce(n / %s, 0)"})
-    void roundedQuotientIsRefusedAsAnIntervalFactor(String factor) throws IOException {
-        String sql = "SELECT (DATE '2026-01-01' + " + factor + " * INTERVAL '1 week')::date = DATE '2026-01-03'"
-                + " FROM (SELECT n, n / %s AS w FROM generate_series(2, 2) g(n)) s";
-        assertFailure(ErrorCode.UNSUPPORTED, () -> QueryResult.fetch(client, sql.replace("%s", "7.0")));
+    @ValueSource(
+            strings = {
+                "w",
+                "w * 1",
+                "coalesce(n / %s, 0)",
+                "max(w)",
+                "avg(w) OVER ()",
+                "(SELECT w)::float8",
+                "w::text::float8",
+                "abs(w * 700 * (n / 1400.0))",
+                "(SELECT avg(x / 6) FROM generate_series(1, 7) g(x))",
+                "(SELECT max(x) FROM (VALUES (2 / %s), (0::float8)) v(x))"
+            })
+    void quotientIsAnExactIntervalFactor(String factor) throws IOException {
+        String sql = "SELECT DATE '2026-01-01' + " + factor + " * INTERVAL '1 week' = TIMESTAMP '2026-01-03'"
+                + " FROM (SELECT n, n / %s AS w FROM generate_series(2, 2) g(n)) s WHERE w = 2 / %s";
+        statementReturnsTrue(sql.replace("%s", "7.0"));
         statementReturnsTrue(sql.replace("%s", "7::double"));
     }
 
     @Test
-    @ExpectedToFail("A decimal quotient keeps only 10 places, also after its cast to DOUBLE")
     void castQuotientIsAnExactIntervalFactor() throws IOException {
         statementReturnsTrue("SELECT (DATE '2026-01-01' + w * INTERVAL '7 days')::date = DATE '2026-01-03'"
                 + " FROM (SELECT (n / 7.0)::float8 AS w FROM generate_series(2, 2) g(n)) s");
@@ -211,9 +221,12 @@ class ExpectedValueTest {
     }
 
     @Test
-    @ExpectedToFail("Calcite qualifies an outer column with the alias of its table, which the subquery shadows")
     void subqueryReadsAColumnOfAShadowedTableAlias() throws IOException {
         statementReturnsTrue("SELECT (SELECT x + n FROM (VALUES (2)) t(x)) = 3 FROM numbers t WHERE n = 1");
+        statementReturnsTrue("SELECT (SELECT t.x + n FROM (SELECT t.n * 2 AS x) t) = 3 FROM numbers t WHERE n = 1");
+        statementReturnsTrue("SELECT (SELECT min(public.numbers.n + x) FROM numbers) = 2 FROM (VALUES (2)) numbers(x)");
+        statementReturnsTrue(
+                "SELECT (SELECT count(t.*) + n FROM (VALUES (2)) t(x)) = 2 FROM numbers t JOIN numbers u USING (n) WHERE n = 1");
     }
 
     @ParameterizedTest

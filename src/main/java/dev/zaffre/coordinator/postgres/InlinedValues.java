@@ -23,22 +23,25 @@ record InlinedValues(Select query, List<ByteBuffer> values) {
     private static final Pattern VALUE = Pattern.compile(
             "\\('(" + ParameterDecoder.TIME_WITH_OFFSET + "|-?\\d{1,38}\\.\\d{20,160}(?='::))'(\\)|::)");
 
+    private static final int UNIQUE_CONTEXT = -1;
+    private static final List<Integer> CONTEXT_LENGTHS = List.of(UNIQUE_CONTEXT, 3);
+
     static boolean mayContainValues(Select query) {
         return query.placeholders().isEmpty() && VALUE.matcher(query.sql()).find();
     }
 
     /** Equal values in different contexts get separate types, unless GROUP BY or DISTINCT needs them to match. */
     static Portal createPortal(Select query, QueryRunner runner) {
-        try {
-            return runner.extractInlinedValues(query, /* mergesEqualValues= */ false)
-                    .bindValues(runner);
-        } catch (RuntimeException e) {
-            if (ZaffreException.from(e).getCode() != ErrorCode.INVALID_SQL) {
-                throw e;
+        for (int contextLength : CONTEXT_LENGTHS) {
+            try {
+                return runner.extractInlinedValues(query, contextLength).bindValues(runner);
+            } catch (RuntimeException e) {
+                if (ZaffreException.from(e).getCode() != ErrorCode.INVALID_SQL) {
+                    throw e;
+                }
             }
-            return runner.extractInlinedValues(query, /* mergesEqualValues= */ true)
-                    .bindValues(runner);
         }
+        return runner.extractInlinedValues(query, /* contextLength= */ 0).bindValues(runner);
     }
 
     private Portal bindValues(QueryRunner runner) {
@@ -46,7 +49,8 @@ record InlinedValues(Select query, List<ByteBuffer> values) {
         return new Portal(statement, statement.decodeInlinedValues(values, runner), Formats.TEXT, 0);
     }
 
-    static InlinedValues extractValues(Select query, boolean mergesEqualValues) {
+    /** Equal values share a parameter if the {@code contextLength} tokens before them are equal too. */
+    static InlinedValues extractValues(Select query, int contextLength) {
         List<Token> tokens = Lexer.tokenize(query.sql());
         List<Placeholder> placeholders = new ArrayList<>();
         List<ByteBuffer> values = new ArrayList<>();
@@ -60,8 +64,9 @@ record InlinedValues(Select query, List<ByteBuffer> values) {
                     && VALUE.matcher(query.sql())
                             .region(offset - 1, query.sql().length())
                             .lookingAt()) {
-                List<String> context =
-                        tokens.subList(mergesEqualValues ? index : Math.max(0, index - 3), index + 1).stream()
+                List<String> context = contextLength == UNIQUE_CONTEXT
+                        ? List.of(String.valueOf(index))
+                        : tokens.subList(Math.max(0, index - contextLength), index + 1).stream()
                                 .map(Token::text)
                                 .toList();
                 int valueIndex = indexesByContext.computeIfAbsent(context, _ -> values.size());

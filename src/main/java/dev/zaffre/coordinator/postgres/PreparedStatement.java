@@ -8,6 +8,8 @@ import dev.zaffre.sql.StatementDescription;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,6 +30,7 @@ final class PreparedStatement {
     /** The inferred parameters of pgjdbc that are used as local times, whatever their types. */
     private final BitSet localTimeIndexes = new BitSet();
 
+    private final BitSet besideClockIndexes = new BitSet();
     private final long byteCount;
     /** The tables from which types were inferred. The catalog returns the same list until a table changes. */
     private WeakReference<List<TableSchema>> inferredTables = new WeakReference<>(null);
@@ -157,6 +160,7 @@ final class PreparedStatement {
         for (int index : untypedIndexes) {
             parameterOids.set(index, getOid(index, PostgresType.from(description.getContextType(index))));
             inferredIndexes.set(index);
+            besideClockIndexes.set(index, description.getContextType(index).isBesideClock());
             localTimeIndexes.set(
                     index,
                     runner.isJdbcClient() && description.getContextType(index).isLocalTime());
@@ -183,7 +187,8 @@ final class PreparedStatement {
                 ? getOid(index, PostgresType.TEXT)
                 : parameterOids.get(index);
         if (!arrayIndexes.get(index)) {
-            boolean ignoresOffset = localTimeIndexes.get(index) && !formats.isBinary(index);
+            boolean ignoresOffset =
+                    localTimeIndexes.get(index) && !formats.isBinary(index) && !needsOffsetBesideClock(index, bytes);
             return ParameterDecoder.decodeValue(
                     index,
                     oid,
@@ -195,6 +200,19 @@ final class PreparedStatement {
                         "Parameter $%d has the type with OID %d, expected a supported array"
                                 .formatted(index + 1, oid)));
         return ArrayDecoder.decodeArray(index, elementType, formats.isBinary(index), bytes);
+    }
+
+    /** Returns whether the value would be on the wrong side of the clock without its offset. */
+    private boolean needsOffsetBesideClock(int index, ByteBuffer text) {
+        if (!besideClockIndexes.get(index)) {
+            return false;
+        }
+        LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
+        return ParameterDecoder.decodeValue(index, PostgresType.TIMESTAMPTZ.getOid(), false, text)
+                        instanceof LocalDateTime instant
+                && ParameterDecoder.decodeValue(index, PostgresType.TIMESTAMP.getOid(), false, text)
+                        instanceof LocalDateTime localTime
+                && instant.isAfter(now) != localTime.isAfter(now);
     }
 
     private static String removeOffset(int index, ByteBuffer text) {

@@ -48,8 +48,8 @@ final class QueryRunner {
                 : runPlanning(sql, () -> CommandParser.parseCommands(sql));
     }
 
-    InlinedValues extractInlinedValues(Select query, boolean mergesEqualValues) {
-        return runPlanning(query.sql(), () -> InlinedValues.extractValues(query, mergesEqualValues));
+    InlinedValues extractInlinedValues(Select query, int contextLength) {
+        return runPlanning(query.sql(), () -> InlinedValues.extractValues(query, contextLength));
     }
 
     boolean isJdbcClient() {

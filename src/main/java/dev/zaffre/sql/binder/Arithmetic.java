@@ -10,16 +10,60 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.binder.TrackedValue.Origin;
 import dev.zaffre.sql.logical.Types;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The result types of arithmetic. Sums and products of exact numbers are exact. */
 final class Arithmetic {
     private static final int MIN_QUOTIENT_SCALE = 10;
 
+    /** It is more precise than a DOUBLE near 1, and leaves enough integer digits for any BIGINT. */
+    private static final int EXTENDED_QUOTIENT_SCALE = 18;
+
+    private static final ScopedValue<Integer> QUOTIENT_SCALE = ScopedValue.newInstance();
+
     private Arithmetic() {}
+
+    /** Runs {@code binding} with quotients that are precise enough for the microseconds of an interval. */
+    static <T> T extendQuotients(Supplier<T> binding) {
+        return ScopedValue.where(QUOTIENT_SCALE, EXTENDED_QUOTIENT_SCALE).call(binding::get);
+    }
+
+    static boolean hasExtendedQuotients() {
+        return QUOTIENT_SCALE.isBound();
+    }
+
+    /** Returns whether {@code type} keeps the last digit of a quotient, and so its rounding error. */
+    static boolean holdsQuotient(Type type) {
+        return Types.isApproximate(type)
+                || type.equals(Type.VARCHAR)
+                || (type.isExactNumeric() && type.scale() >= MIN_QUOTIENT_SCALE);
+    }
+
+    /** Rounds a product of extended quotients, whose added places would otherwise displace its integer digits. */
+    static Expression multiplyQuotients(TrackedValue left, TrackedValue right) {
+        int extendedCount = (int) Stream.of(left, right)
+                .filter(operand -> operand.origins().contains(Origin.QUOTIENT)
+                        && operand.value().type().scale() >= EXTENDED_QUOTIENT_SCALE)
+                .count();
+        Expression product = multiply(left.value(), right.value());
+        if (!hasExtendedQuotients() || extendedCount == 0 || !product.type().isExactNumeric()) {
+            return product;
+        }
+        List<Expression> operands = Coercions.makeCompatible(left.value(), right.value());
+        Type first = measure(operands.getFirst());
+        Type second = measure(operands.getLast());
+        int scale = first.scale() + second.scale() - extendedCount * (EXTENDED_QUOTIENT_SCALE - MIN_QUOTIENT_SCALE);
+        Type type = createProductType(
+                Types.countIntegerDigits(first) + Types.countIntegerDigits(second),
+                Math.max(EXTENDED_QUOTIENT_SCALE, scale));
+        return call(ScalarFunction.MULTIPLY, type, operands);
+    }
 
     static Expression bind(ScalarFunction operator, Expression left, Expression right) {
         if (Types.isTemporal(left.type()) || Types.isTemporal(right.type())) {
@@ -58,7 +102,8 @@ final class Arithmetic {
 
     /** Returns the type of an average or a quotient of exact numbers. */
     static Type createQuotientType(int integerDigitCount, int dividendScale) {
-        return Types.createDecimal(integerDigitCount, Math.max(MIN_QUOTIENT_SCALE, dividendScale));
+        return Types.createDecimal(
+                integerDigitCount, Math.max(QUOTIENT_SCALE.orElse(MIN_QUOTIENT_SCALE), dividendScale));
     }
 
     /** Returns the decimal of {@code type} whose unscaled value is {@code integer}. */

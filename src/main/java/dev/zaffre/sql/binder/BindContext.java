@@ -5,11 +5,14 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.sql.binder.TrackedValue.Origin;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Repeatability;
+import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.ParsedQuery;
 import dev.zaffre.sql.parser.RewrittenSql;
 import dev.zaffre.sql.parser.TypeName;
@@ -18,7 +21,6 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,8 +38,10 @@ final class BindContext {
     final Repeatability repeatability;
     final WithSnapshots withSnapshots;
     final ExtractedFields extractedFields = new ExtractedFields();
-    /** The columns that are instants. Empty unless the contexts of parameters are being recorded. */
-    final Set<Expression> instantColumns = new HashSet<>();
+    final Map<Expression, Set<Origin>> originsByColumn = new HashMap<>();
+    final Map<Integer, Set<Origin>> originsByParameterIndex = new HashMap<>();
+    /** Whether a rounded quotient reaches the factor of an interval. */
+    boolean hasQuotientFactor;
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
 
@@ -70,6 +74,21 @@ final class BindContext {
         this.uniqueKeys = uniqueKeys;
         this.estimator = estimator;
         this.repeatability = new Repeatability(columns, uniqueKeys);
+    }
+
+    /** A table's columns have no recorded origins. */
+    TrackedValue trackColumn(Expression column) {
+        return new TrackedValue(
+                column,
+                originsByColumn.getOrDefault(
+                        column, Types.isTemporal(column.type()) ? Set.of(Origin.LOCAL_TIME) : Set.of()));
+    }
+
+    /** Returns a context in which to bind {@code replacement} instead of the query, with other types. */
+    BindContext restartWith(ParsedQuery replacement) {
+        withSnapshots.discardSnapshots();
+        ParameterContexts.discardTimes();
+        return new BindContext(replacement, columns, uniqueKeys, estimator, withSnapshots);
     }
 
     /** Returns the time in UTC, which is the same throughout the query. */

@@ -15,6 +15,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.binder.TrackedValue.Origin;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
@@ -25,7 +26,6 @@ import dev.zaffre.sql.parser.ParameterType;
 import dev.zaffre.sql.parser.TypeName;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,21 +61,18 @@ final class ExpressionBinder {
     /** A DECIMAL with a larger scale may be a rounded quotient. */
     private static final int MAX_EXACT_FACTOR_SCALE = 9;
 
-    /** A quotient with this many decimal places is as precise as a DOUBLE near 1. */
-    private static final int DOUBLE_DIGIT_COUNT = 16;
-
     private final BindContext context;
     private final List<ColumnReference> fields;
     private final SubqueryBinder subqueries;
     private final LocalTimeParameters localTimeParameters;
     private final Map<RexNode, Expression> windowResults;
-    private final IdentityHashMap<RexNode, Type> types = new IdentityHashMap<>();
+    private final ValueOrigins origins;
     /** True for the rows that reach the branch of CASE or COALESCE that is being bound, if it has a subquery. */
     private Expression branchCondition = TRUE;
 
     /** Creates a binder for expressions over {@code fields}, which come from {@code inputs}. */
     ExpressionBinder(BindContext context, List<ColumnReference> fields, List<Relation> inputs) {
-        this(context, fields, inputs, new HashMap<>());
+        this(context, fields, inputs, new HashMap<>(), new ValueOrigins(context));
     }
 
     /** Creates a binder for expressions that may also have the window functions of {@code windowResults}. */
@@ -83,11 +80,13 @@ final class ExpressionBinder {
             BindContext context,
             List<ColumnReference> fields,
             List<Relation> inputs,
-            Map<RexNode, Expression> windowResults) {
+            Map<RexNode, Expression> windowResults,
+            ValueOrigins origins) {
+        this.origins = origins;
         this.windowResults = windowResults;
         this.context = context;
         this.fields = fields;
-        this.localTimeParameters = new LocalTimeParameters(context.columns, this::isInstant);
+        this.localTimeParameters = new LocalTimeParameters(context.columns, origins);
         this.subqueries = new SubqueryBinder(context, inputs);
     }
 
@@ -128,7 +127,7 @@ final class ExpressionBinder {
             case RexCall call -> Scalars.checkSize(bindCall(call));
             default -> throw createUnsupportedError("LATERAL references and nested fields are not supported");
         };
-        types.put(node, value.type());
+        origins.recordNode(node, value);
         localTimeParameters.recordNode(node, value);
         return value;
     }
@@ -160,6 +159,10 @@ final class ExpressionBinder {
                 }
                 Casts.findMergedType(sides.getFirst().type(), sides.getLast().type())
                         .ifPresent(type -> context.mergedColumnTypes.put(column, type));
+                if (trackNode(call.getOperands().getLast()).isInstant()
+                        && !trackNode(call.getOperands().getFirst()).isInstant()) {
+                    context.mergedColumnTypes.put(column, new TypeName("timestamptz", List.of()));
+                }
                 yield context.locateErrors(column.lineNumber(), () -> Operators.bind("=", sides));
             }
             case Operation.WithReference _ -> TRUE;
@@ -184,7 +187,7 @@ final class ExpressionBinder {
                     Functions.requireArgumentCount("random", operands, 0, 0);
                     return subqueries.drawRandomValue(function.lineNumber(), fields);
                 };
-            case "at_timezone" -> () -> new TimeZones(types).bindConversion(operands, bindAll(operands));
+            case "at_timezone" -> () -> new TimeZones(origins).bindConversion(operands, bindAll(operands));
             case Operation.SERIES ->
                 () -> {
                     BoundRelation series = Series.bind(operands, this, context.columns);
@@ -211,11 +214,16 @@ final class ExpressionBinder {
             List<Expression> row = bindRow(operands.getFirst());
             BoundRelation query =
                     subqueries.guardQuery(bindSubquery(operands.getLast()), branchCondition, SubqueryGuard::guard);
+            localTimeParameters.recordRowComparison(List.of(
+                    trackRow(operands.getFirst()),
+                    query.fields().stream().map(context::trackColumn).toList()));
             return () -> subqueries.bindQuantified(
                     row, quantified.group(1), quantified.group(2).equals("all"), query);
         }
         if (!operands.isEmpty() && hasName(operands.getFirst(), "row")) {
             List<List<Expression>> rows = operands.stream().map(this::bindRow).toList();
+            localTimeParameters.recordRowComparison(
+                    operands.stream().map(this::trackRow).toList());
             return () -> compareRows(name, rows);
         }
         if (operands.size() == 2
@@ -248,17 +256,23 @@ final class ExpressionBinder {
             case "row" -> throw createUnsupportedError("Row values are supported only in comparisons and IN");
             case "in", "not in" ->
                 Operators.bind(name, hasName(call, name) ? values : Operators.widenArrayComparand(values));
+            case "*" -> Arithmetic.multiplyQuotients(trackNode(operands.getFirst()), trackNode(operands.getLast()));
             case "/" -> bindDivision(operands, values);
+            case "date_add" -> {
+                operands.forEach(this::recordFactor);
+                yield Operators.bind(name, values);
+            }
             default -> Operators.bind(name, values);
         };
     }
 
-    /** Returns whether {@code node} is an instant for the parameters beside it, possibly as a column of a derived table. */
-    boolean isInstant(RexNode node) {
-        return TimeZones.isInstant(
-                node,
-                operand -> operand instanceof RexInputRef field
-                        && context.instantColumns.contains(fields.get(field.getIndex())));
+    /** {@code node} has been bound. */
+    TrackedValue trackNode(RexNode node) {
+        return origins.getValue(node);
+    }
+
+    private List<TrackedValue> trackRow(RexNode node) {
+        return origins.listValues(hasName(node, "row") ? getOperands(node) : List.of(node));
     }
 
     private boolean hasExtractedField(List<RexNode> operands) {
@@ -275,15 +289,25 @@ final class ExpressionBinder {
                         .toList());
     }
 
-    private List<Expression> bindOperands(String name, List<RexNode> operands) {
+    List<Expression> bindOperands(String name, List<RexNode> operands) {
         boolean isCase = name.equals("case");
         List<Expression> values =
                 isCase || name.equals("coalesce") ? bindBranches(isCase, operands) : bindAll(operands);
-        if (values.stream().anyMatch(ParameterContexts::isUnresolved)) {
-            TimeZones.recordInstantParameters(name, operands, values, this::isInstant);
-            if (ParameterTypes.unifiesOperands(name) && hasExtractedField(operands)) {
-                values.forEach(value -> ParameterContexts.recordCoercion(value, Type.decimal(1, 0)));
-            }
+        if (!ParameterContexts.isRecording()) {
+            return values;
+        }
+        List<TrackedValue> trackedValues = new ArrayList<>(origins.listValues(operands));
+        // The members of a list of literals have no nodes.
+        values.stream()
+                .skip(trackedValues.size())
+                .forEach(member -> trackedValues.add(new TrackedValue(member, Set.of())));
+        if (ParameterTypes.isComparison(name) || name.equals("-")) {
+            localTimeParameters.recordComparison(trackedValues);
+        } else {
+            localTimeParameters.recordUnification(trackedValues);
+        }
+        if (ParameterTypes.unifiesOperands(name) && hasExtractedField(operands)) {
+            values.forEach(value -> ParameterContexts.recordCoercion(value, Type.decimal(1, 0)));
         }
         return values;
     }
@@ -397,17 +421,23 @@ final class ExpressionBinder {
         if (isInterval(node)) {
             return bindInterval(node);
         }
-        Expression value = bind(node);
+        Expression value = bindIntervalText(node);
         if (value instanceof Literal literal && literal.getValue() instanceof String text) {
             return Interval.parse(text);
         }
         throw createInvalidError("Expected an interval, not " + value.type());
     }
 
+    /** Returns a sample for a described parameter without a value. */
+    private Expression bindIntervalText(RexNode node) {
+        Expression text = bind(node);
+        return Functions.mayBeUnboundParameter(text) ? Scalars.toLiteral("1 day") : text;
+    }
+
     private Interval bindInterval(RexNode node) {
         List<RexNode> operands = getOperands(node);
         if (findOperation(node) instanceof Operation.Cast conversion) {
-            Expression text = bind(operands.getFirst());
+            Expression text = bindIntervalText(operands.getFirst());
             return context.locateErrors(conversion.lineNumber(), () -> {
                 if (text instanceof Literal literal && literal.getValue() instanceof String value) {
                     return Interval.parse(value, conversion.target().intervalField());
@@ -437,16 +467,12 @@ final class ExpressionBinder {
                             .map(operand -> cast(bindFactor(operand), Type.DOUBLE))
                             .toList());
         }
-        boolean isExactConstant = value instanceof Literal && !(findOperation(node) instanceof Operation.Named);
-        if (value.type().isExactNumeric()
-                && value.type().scale() > MAX_EXACT_FACTOR_SCALE
-                && value.type().scale() < DOUBLE_DIGIT_COUNT
-                && !isExactConstant) {
-            throw createUnsupportedError(
-                    "The factor of an interval has " + value.type().scale()
-                            + " decimal places, so it may be a rounded quotient. Compute it from DOUBLE operands");
-        }
+        recordFactor(node);
         return value;
+    }
+
+    private void recordFactor(RexNode factor) {
+        context.hasQuotientFactor |= trackNode(factor).origins().contains(Origin.QUOTIENT);
     }
 
     private BoundRelation bindSubquery(RexNode node) {
@@ -454,6 +480,9 @@ final class ExpressionBinder {
         List<Expression> arguments = bindAll(getOperands(node));
         for (int i = 0; i < arguments.size(); i++) {
             context.parameters.put(subquery.parameterIndexes().get(i), arguments.get(i));
+            context.originsByParameterIndex.put(
+                    subquery.parameterIndexes().get(i),
+                    trackNode(getOperands(node).get(i)).origins());
             context.extractedFields.addParameter(
                     subquery.parameterIndexes().get(i), getOperands(node).get(i), fields);
         }
@@ -465,6 +494,7 @@ final class ExpressionBinder {
         RelationBinder binder = new RelationBinder(context);
         BoundRelation query = binder.bindRoot(subquery.query());
         context.outerRowSeed = context.enclosingSeeds.removeLast();
+        origins.recordSubquery(node, context.trackColumn(query.fields().getFirst()));
         context.extractedFields.addSubquery(
                 subquery.lineNumber(), query.fields().getFirst());
         return binder.makeCopiesAgree(query, subquery.lineNumber()).removeOrder();

@@ -205,8 +205,8 @@ record Interval(Expression months, Expression days, Expression microseconds) {
 
     /** As in PostgreSQL, the fraction of a month becomes days, rounded to 6 digits. {@code factor} is a DOUBLE. */
     private Interval multiplyByFraction(Expression factor) {
-        // A decimal quotient has fewer digits than a DOUBLE, but a third of 3 months must be a whole month.
-        Expression monthCount = roundToScale(Arithmetic.multiply(months, factor), 9);
+        // A quotient may be off in its last digit, but a third of 3 months must be a whole month.
+        Expression monthCount = roundToScale(Arithmetic.multiply(months, factor), 11);
         Expression wholeMonths = Functions.bind("trunc", List.of(monthCount));
         Expression carriedDays =
                 Arithmetic.multiply(Arithmetic.subtract(monthCount, wholeMonths), toLiteral(DAYS_PER_MONTH));

@@ -1,39 +1,46 @@
 package dev.zaffre.sql.binder;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexNode;
 
 /**
  * Finds the parameters of a described statement whose values, possibly through COALESCE, CASE or derived tables, are
- * cast to or compared with a time without a zone.
+ * cast to or compared with a time without a zone, and those that stand beside an instant.
  */
 final class LocalTimeParameters {
-    private static final Set<String> FORWARDING_NAMES =
-            Set.of("coalesce", "nullif", "least", "greatest", "case", "date_trunc", "+", "-", Operation.OUTER_COLUMN);
+    private static final Set<String> FORWARDING_NAMES = Set.of(
+            "coalesce",
+            "ifnull",
+            "nullif",
+            "least",
+            "greatest",
+            "case",
+            "date_trunc",
+            "date_add",
+            "+",
+            "-",
+            Operation.OUTER_COLUMN);
 
     private final ColumnRegistry columns;
-    private final Predicate<RexNode> isInstant;
-    private final IdentityHashMap<RexNode, Expression> valuesByNode = new IdentityHashMap<>();
+    private final ValueOrigins origins;
 
-    LocalTimeParameters(ColumnRegistry columns, Predicate<RexNode> isInstant) {
+    LocalTimeParameters(ColumnRegistry columns, ValueOrigins origins) {
         this.columns = columns;
-        this.isInstant = isInstant;
+        this.origins = origins;
     }
 
     /** Records that {@code node}, whose operands have been recorded, is bound to {@code value}. */
@@ -41,20 +48,18 @@ final class LocalTimeParameters {
         if (!ParameterContexts.isRecording()) {
             return;
         }
-        valuesByNode.put(node, value);
         List<RexNode> operands = ExpressionBinder.getOperands(node);
         switch (ExpressionBinder.findOperation(node)) {
             case Operation.Cast _
             when Types.isTemporal(value.type()) -> {
-                if (!isInstant.test(node)) {
+                if (origins.getValue(node).isInstant()) {
+                    recordInstants(origins.listValues(operands), List.of(origins.getValue(node)));
+                } else {
                     findValues(operands).forEach(this::recordLocalValue);
                 }
             }
             case Operation.Cast _ -> addSources(value, operands);
             case Operation.Named named -> {
-                if (ParameterTypes.isComparison(named.name()) || named.name().equals("-")) {
-                    recordComparison(operands);
-                }
                 if (FORWARDING_NAMES.contains(named.name())) {
                     addSources(value, operands);
                     if (value.type().equals(Type.VARCHAR)) {
@@ -71,31 +76,39 @@ final class LocalTimeParameters {
         ParameterContexts.recordSources(value, findValues(operands).toList());
     }
 
-    /** A time is local if it is compared with one that is neither constant nor computed from an instant. */
-    private void recordComparison(List<RexNode> operands) {
-        if (operands.isEmpty() || isInstant.test(operands.getFirst())) {
-            // BETWEEN and IN compare their other operands only with the first.
-            return;
-        }
-        List<RexNode> terms = operands.stream()
-                .flatMap(operand -> ExpressionBinder.hasName(operand, "row") || !valuesByNode.containsKey(operand)
-                        ? ExpressionBinder.getOperands(operand).stream()
-                        : Stream.of(operand))
-                .toList();
-        if (findValues(terms.stream().filter(term -> !containsInstant(term)).toList())
-                .anyMatch(value -> Types.isTemporal(value.type()) && !isConstant(value))) {
-            findValues(terms).forEach(this::recordLocalValue);
+    /** Records that the first of {@code operands} is compared with each other one. Call it before they are converted. */
+    void recordComparison(List<TrackedValue> operands) {
+        List<TrackedValue> firstTyped =
+                operands.stream().filter(TrackedValue::hasOrigin).limit(1).toList();
+        recordInstants(operands, firstTyped);
+        if (operands.stream().anyMatch(TrackedValue::isLocalTime)) {
+            boolean meetsInstant =
+                    firstTyped.getFirst().isInstant() && !firstTyped.getFirst().isLocalTime();
+            (meetsInstant ? firstTyped : operands).forEach(operand -> recordLocalValue(operand.value()));
         }
     }
 
-    private boolean containsInstant(RexNode node) {
-        return isInstant.test(node)
-                || ExpressionBinder.getOperands(node).stream().anyMatch(this::containsInstant);
+    /** Records a comparison of each field of the first of {@code rows} with that field of the others. */
+    void recordRowComparison(List<List<TrackedValue>> rows) {
+        int fieldCount = rows.stream().mapToInt(List::size).min().orElse(0);
+        IntStream.range(0, fieldCount).forEach(index -> recordComparison(Lists.transform(rows, row -> row.get(index))));
     }
 
-    private boolean isConstant(Expression value) {
-        return value instanceof Literal
-                || findDefinition(value).filter(this::isConstant).isPresent();
+    /** Records that the times among {@code operands} get a common type. Call it before they are converted. */
+    void recordUnification(List<TrackedValue> operands) {
+        recordInstants(operands, operands);
+    }
+
+    /** The untyped {@code operands} are instants if one of {@code peers} is. */
+    private void recordInstants(List<TrackedValue> operands, List<TrackedValue> peers) {
+        List<TrackedValue> instants =
+                peers.stream().filter(TrackedValue::isInstant).toList();
+        boolean isLocalTime = instants.stream().allMatch(TrackedValue::isLocalTime);
+        for (TrackedValue operand : operands) {
+            if (!instants.isEmpty() && !operand.hasOrigin()) {
+                ParameterContexts.recordInstant(operand.value(), isLocalTime, this::listDefinitions);
+            }
+        }
     }
 
     private void recordLocalValue(Expression value) {
@@ -114,6 +127,6 @@ final class LocalTimeParameters {
     }
 
     private Stream<Expression> findValues(List<RexNode> nodes) {
-        return nodes.stream().map(valuesByNode::get).filter(Objects::nonNull);
+        return origins.listValues(nodes).stream().map(TrackedValue::value);
     }
 }

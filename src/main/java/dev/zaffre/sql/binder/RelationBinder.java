@@ -5,13 +5,16 @@ import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.sql.binder.TrackedValue.Origin;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.LogicalQuery;
@@ -28,7 +31,6 @@ import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.SnapshotSizes;
 import dev.zaffre.sql.parser.FunctionNames;
 import dev.zaffre.sql.parser.Operation;
-import dev.zaffre.sql.parser.ParameterContexts;
 import dev.zaffre.sql.parser.ParsedQuery;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,10 +38,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.logical.LogicalAggregate;
@@ -98,8 +103,11 @@ public final class RelationBinder {
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
         Optional<ParsedQuery> withCasts = query.castMergedColumns().apply(context.mergedColumnTypes);
         if (withCasts.isPresent()) {
-            return bindQuery(new BindContext(
-                    withCasts.get(), columns, context.uniqueKeys, context.estimator, context.withSnapshots));
+            return bindQuery(context.restartWith(withCasts.get()));
+        }
+        if (context.hasQuotientFactor && !Arithmetic.hasExtendedQuotients()) {
+            // All quotients are extended, so that equal ones stay equal.
+            return Arithmetic.extendQuotients(() -> bindQuery(context.restartWith(query)));
         }
         Relations.checkSize(root.relation());
         return new LogicalQuery(
@@ -178,22 +186,35 @@ public final class RelationBinder {
 
     private BoundRelation bindAggregate(LogicalAggregate aggregate) {
         BoundRelation input = bindNode(aggregate.getInput());
-        BoundRelation groups = new AggregateBinder(context, aggregate, input).bind();
+        BoundRelation groups = recordOrigins(aggregate, input, new AggregateBinder(context, aggregate, input).bind());
         context.extractedFields.addAggregate(aggregate, input.fields(), groups.fields());
-        markInstantCopies(
-                aggregate.getGroupSet().asList().stream()
-                        .map(input.fields()::get)
-                        .toList(),
-                groups.fields());
         return groups;
     }
 
-    private void markInstantCopies(List<ColumnReference> sources, List<ColumnReference> copies) {
-        for (int index = 0; index < sources.size(); index++) {
-            if (context.instantColumns.contains(sources.get(index))) {
-                context.instantColumns.add(copies.get(index));
-            }
+    /** Returns {@code groups} with a separate column for each result that shares one with a value of other origins. */
+    private BoundRelation recordOrigins(LogicalAggregate aggregate, BoundRelation input, BoundRelation groups) {
+        List<TrackedValue> inputs = Lists.transform(input.fields(), context::trackColumn);
+        List<ColumnReference> fields = new ArrayList<>();
+        for (int keyIndex : aggregate.getGroupSet()) {
+            fields.add(groups.fields().get(fields.size()));
+            context.originsByColumn.put(fields.getLast(), inputs.get(keyIndex).origins());
         }
+        Map<ColumnReference, Expression> copies = new LinkedHashMap<>();
+        for (AggregateCall call : aggregate.getAggCallList()) {
+            ColumnReference result = groups.fields().get(fields.size());
+            Set<Origin> origins = ValueOrigins.deriveOrigins(
+                    ((Operation.Aggregate) requireNonNull(Operation.find(call.getAggregation()))).name(),
+                    Lists.transform(call.getArgList(), inputs::get),
+                    result);
+            if (context.originsByColumn.getOrDefault(result, origins).equals(origins)) {
+                fields.add(result);
+            } else {
+                fields.add(columns.create(result));
+                copies.put(fields.getLast(), result);
+            }
+            context.originsByColumn.put(fields.getLast(), origins);
+        }
+        return new BoundRelation(Relations.extend(groups.relation(), copies), fields);
     }
 
     private BoundRelation bindScan(TableSchema table) {
@@ -249,9 +270,9 @@ public final class RelationBinder {
             }
             Expression value = binder.bind(projection);
             boolean isExtracted = context.extractedFields.contains(projection, input.fields());
-            boolean isInstant = ParameterContexts.isRecording() && binder.isInstant(projection);
+            TrackedValue trackedValue = binder.trackNode(projection);
             if (value instanceof ColumnReference column
-                    && isInstant == context.instantColumns.contains(column)
+                    && trackedValue.isInstant() == context.trackColumn(column).isInstant()
                     && input.fields().contains(column)
                     && isExtracted == context.extractedFields.contains(column)) {
                 fields.add(column);
@@ -259,9 +280,7 @@ public final class RelationBinder {
                 fields.add(columns.create(value));
                 assignments.put(fields.getLast(), value);
                 context.extractedFields.addColumnIf(isExtracted, fields.getLast());
-                if (isInstant) {
-                    context.instantColumns.add(fields.getLast());
-                }
+                context.originsByColumn.put(fields.getLast(), trackedValue.origins());
             }
         }
         return new BoundRelation(Relations.extend(binder.getInput(0), assignments), fields);
@@ -314,9 +333,19 @@ public final class RelationBinder {
         List<BoundRelation> inputs = listOperands(operation)
                 .map(input -> bindNode(input).removeOrder())
                 .toList();
+        List<List<TrackedValue>> sourcesByField = IntStream.range(
+                        0, inputs.getFirst().fields().size())
+                .mapToObj(index -> inputs.stream()
+                        .map(input -> context.trackColumn(input.fields().get(index)))
+                        .toList())
+                .toList();
+        sourcesByField.forEach(new LocalTimeParameters(columns, new ValueOrigins(context))::recordUnification);
         BoundRelation result = combineInputs(operation, inputs);
         inputs.forEach(input -> context.extractedFields.addCopies(input.fields(), result.fields()));
-        inputs.forEach(input -> markInstantCopies(input.fields(), result.fields()));
+        Streams.forEachPair(
+                sourcesByField.stream(),
+                result.fields().stream(),
+                (sources, field) -> context.originsByColumn.put(field, ValueOrigins.mergeOrigins(sources, field)));
         return result;
     }
 

@@ -22,6 +22,7 @@ import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.Operation;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
@@ -42,7 +43,7 @@ final class Series {
             throw createUnsupportedError("generate_series outside FROM is not supported");
         }
         Functions.requireArgumentCount("generate_series", operands, 2, 3);
-        List<Expression> bounds = Coercions.unify(binder.bindAll(operands.subList(0, 2)));
+        List<Expression> bounds = Coercions.unify(binder.bindOperands(Operation.SERIES, operands.subList(0, 2)));
         UnaryOperator<Expression> computeElement;
         if (ExpressionBinder.isInterval(operands.getLast())
                 || (operands.size() == 3 && Types.isTemporal(bounds.getFirst().type()))) {

@@ -12,20 +12,13 @@ import dev.zaffre.sql.parser.ParameterContexts;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.calcite.rex.RexNode;
 
 /**
- * Binds AT TIME ZONE. An instant is a TIMESTAMP in UTC, so the direction of the conversion follows from the syntax of the
- * operand rather than from its type.
- *
- * @param types those of the bound expressions. A DATE or a string converts to an instant, as in PostgreSQL
- * @param isInstantColumn whether a node refers to a column that is known to be an instant
+ * Binds AT TIME ZONE. An instant is a TIMESTAMP in UTC, so the direction of the conversion follows from the origins of the
+ * operand rather than from its type. A DATE or a string converts to an instant, as in PostgreSQL.
  */
-record TimeZones(Map<RexNode, Type> types, Predicate<RexNode> isInstantColumn) {
-    private static final Set<String> INSTANT_FUNCTIONS = Set.of("now", "current_timestamp", "to_timestamp");
-
+record TimeZones(ValueOrigins origins) {
     /** PostgreSQL reads these as fixed offsets, and java.time as regions with daylight saving time. */
     private static final Map<String, String> ZONES_BY_ABBREVIATION =
             Map.of("WET", "Etc/GMT", "CET", "Etc/GMT-1", "MET", "Etc/GMT-1", "EET", "Etc/GMT-2");
@@ -34,10 +27,6 @@ record TimeZones(Map<RexNode, Type> types, Predicate<RexNode> isInstantColumn) {
         INSTANT,
         LOCAL,
         UNKNOWN
-    }
-
-    TimeZones(Map<RexNode, Type> types) {
-        this(types, _ -> false);
     }
 
     /** {@code values} are the bound {@code operands}: a time and the name of a zone. */
@@ -63,44 +52,29 @@ record TimeZones(Map<RexNode, Type> types, Predicate<RexNode> isInstantColumn) {
                 toLiteral(ZONES_BY_ABBREVIATION.getOrDefault(zoneId, zoneId)));
     }
 
-    /** Records which of {@code values}, the bound {@code operands} of the call {@code name}, stand beside an instant. */
-    static void recordInstantParameters(
-            String name, List<RexNode> operands, List<Expression> values, Predicate<RexNode> isInstant) {
-        // BETWEEN and IN compare only their first operand with the others.
-        boolean isPairwise = name.contains("between") || name.matches("(not )?in");
-        for (int index = 0; index < operands.size(); index++) {
-            if (isInstant.test(operands.get(index))) {
-                values.subList(0, isPairwise && index > 0 ? (index == 1 ? 1 : 0) : values.size())
-                        .forEach(ParameterContexts::recordInstant);
-                return;
-            }
-        }
-    }
-
-    static boolean isInstant(RexNode node, Predicate<RexNode> isInstantColumn) {
-        return new TimeZones(Map.of(), isInstantColumn).findKind(node) == TimeKind.INSTANT;
+    boolean convertsFromInstant(RexNode operand) {
+        return findArgumentKind(operand) == TimeKind.INSTANT;
     }
 
     /** Returns the kind of the argument of a function that takes either. */
     private TimeKind findArgumentKind(RexNode time) {
-        Type type = types.get(time);
+        Type type = origins.getValue(time).value().type();
         return Type.DATE.equals(type) || Type.VARCHAR.equals(type) ? TimeKind.INSTANT : findKind(time);
     }
 
     private TimeKind findKind(RexNode time) {
         List<RexNode> operands = ExpressionBinder.getOperands(time);
+        if (origins.getValue(time).isInstant()) {
+            return TimeKind.INSTANT;
+        }
         return switch (ExpressionBinder.findOperation(time)) {
-            case Operation.Cast cast when cast.target().name().equals("timestamptz") -> TimeKind.INSTANT;
             case Operation.Cast cast when cast.target().name().equals("timestamp") -> TimeKind.LOCAL;
-            case Operation.Named named when INSTANT_FUNCTIONS.contains(named.name()) -> TimeKind.INSTANT;
-            case Operation.Named named
-            when named.name().equals("at_timezone") ->
-                findArgumentKind(operands.getFirst()) == TimeKind.INSTANT ? TimeKind.LOCAL : TimeKind.INSTANT;
+            case Operation.Named named when named.name().equals("at_timezone") -> TimeKind.LOCAL;
             case Operation.Named named when named.name().equals("date_trunc") -> findArgumentKind(operands.getLast());
             case Operation.Named _
             when operands.size() == 2 && ExpressionBinder.isInterval(operands.getLast()) ->
                 findKind(operands.getFirst());
-            case null, default -> isInstantColumn.test(time) ? TimeKind.INSTANT : TimeKind.UNKNOWN;
+            case null, default -> TimeKind.UNKNOWN;
         };
     }
 }

@@ -21,10 +21,12 @@ final class WindowBinder {
     private final List<RexNode> projections;
     private final List<ColumnReference> fields;
     private final Map<RexNode, Expression> results = new HashMap<>();
+    private final ValueOrigins origins;
     private Relation relation;
 
     WindowBinder(BindContext context, List<RexNode> projections, BoundRelation input) {
         this.context = context;
+        this.origins = new ValueOrigins(context);
         this.projections = projections;
         this.fields = input.fields();
         this.relation = input.relation();
@@ -50,7 +52,7 @@ final class WindowBinder {
     }
 
     private ExpressionBinder createBinder() {
-        return new ExpressionBinder(context, fields, List.of(relation), results);
+        return new ExpressionBinder(context, fields, List.of(relation), results, origins);
     }
 
     /** Evaluates the new window functions of {@code expressions}. */
@@ -68,7 +70,9 @@ final class WindowBinder {
         for (RexNode call : calls) {
             Operation.Window window = (Operation.Window) requireNonNull(ExpressionBinder.findOperation(call));
             WindowFunctions function = new WindowFunctions(window.definition(), call, binder, windows);
-            results.put(call, context.locateErrors(window.lineNumber(), function::bind));
+            Expression result = context.locateErrors(window.lineNumber(), function::bind);
+            results.put(call, result);
+            origins.recordWindow(call, result);
         }
         relation = windows.build(binder.getInput(0));
     }

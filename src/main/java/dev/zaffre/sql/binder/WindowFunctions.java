@@ -49,7 +49,7 @@ final class WindowFunctions {
         Iterator<List<RexNode>> operandLists = ExpressionBinder.getOperands(call).stream()
                 .map(ExpressionBinder::getOperands)
                 .iterator();
-        arguments = binder.bindAll(operandLists.next());
+        arguments = binder.bindOperands(name, operandLists.next());
         filter = and(binder.bindAll(operandLists.next()));
         List<ColumnReference> partition = binder.bindAll(operandLists.next()).stream()
                 .map(windows::addArgument)

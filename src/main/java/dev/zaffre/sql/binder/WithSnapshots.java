@@ -37,6 +37,10 @@ final class WithSnapshots {
         return hasCandidate;
     }
 
+    void discardSnapshots() {
+        snapshotsByLineNumber.clear();
+    }
+
     /** Returns a reader of the snapshot of the WITH query at {@code lineNumber}, or {@code reference} if it has none. */
     BoundRelation replaceReference(BindContext context, BoundRelation reference, int lineNumber) {
         Relation rows = reference.relation();

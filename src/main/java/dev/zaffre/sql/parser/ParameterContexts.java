@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,9 +30,10 @@ public final class ParameterContexts {
      * The type of a parameter's context. A TIMESTAMP that {@code isZoned} is PostgreSQL's {@code timestamptz}.
      *
      * @param isLocalTime whether an enclosing expression uses the value as a time without a zone
+     * @param isBesideClock whether that local time may also be the clock, as in {@code coalesce(ended_at, now())}
      */
-    public record ContextType(Type type, boolean isZoned, boolean isLocalTime) {
-        public static final ContextType TEXT = new ContextType(Type.VARCHAR, false, false);
+    public record ContextType(Type type, boolean isZoned, boolean isLocalTime, boolean isBesideClock) {
+        public static final ContextType TEXT = new ContextType(Type.VARCHAR, false, false, false);
     }
 
     private static final class Reference {
@@ -43,6 +45,8 @@ public final class ParameterContexts {
         boolean isResolved;
         boolean isZoned;
         boolean isLocalTime;
+        /** Whether the instant beside the reference is a local time with the clock as its default. */
+        boolean isBesideLocalTime;
 
         Reference(int parameterIndex) {
             this.parameterIndex = parameterIndex;
@@ -54,6 +58,7 @@ public final class ParameterContexts {
 
     private final IdentityHashMap<Expression, List<Expression>> sourcesByValue = new IdentityHashMap<>();
     private final Set<Expression> localTimes = Sets.newIdentityHashSet();
+    private final Set<Expression> instants = Sets.newIdentityHashSet();
     private int integerDivisionCount;
 
     public int getIntegerDivisionCount() {
@@ -71,7 +76,8 @@ public final class ParameterContexts {
     public List<ContextType> listTypes(List<ParameterType> suggestedTypes) {
         Map<Integer, ContextType> typesByIndex = new HashMap<>();
         Set<Integer> localTimeIndexes = references.stream()
-                .filter(reference -> reference.isLocalTime)
+                .filter(reference ->
+                        reference.isLocalTime || (reference.isBesideLocalTime && Type.TIMESTAMP.equals(reference.type)))
                 .map(reference -> reference.parameterIndex)
                 .collect(Collectors.toSet());
         for (Reference reference : references) {
@@ -83,13 +89,14 @@ public final class ParameterContexts {
                         new ContextType(
                                 reference.type,
                                 reference.isZoned && reference.type.equals(Type.TIMESTAMP),
-                                localTimeIndexes.contains(reference.parameterIndex)),
+                                localTimeIndexes.contains(reference.parameterIndex),
+                                reference.isBesideLocalTime),
                         (first, later) -> !isDivided && losesDigits(first.type(), later.type()) ? later : first);
             }
         }
         return IntStream.range(0, suggestedTypes.size())
                 .mapToObj(index -> typesByIndex.getOrDefault(
-                        index, new ContextType(Type.VARCHAR, false, localTimeIndexes.contains(index))))
+                        index, new ContextType(Type.VARCHAR, false, localTimeIndexes.contains(index), false)))
                 .toList();
     }
 
@@ -112,6 +119,26 @@ public final class ParameterContexts {
         findUnresolved(value).ifPresent(reference -> reference.isZoned = true);
     }
 
+    /** Records that {@code value}, with its sources and {@code definitions}, stands beside an instant. */
+    public static void recordInstant(
+            Expression value, boolean isBesideLocalTime, Function<Expression, List<Expression>> definitions) {
+        if (CURRENT.isBound()) {
+            markReferences(value, definitions, CURRENT.get().instants, reference -> {
+                reference.isZoned = true;
+                reference.isBesideLocalTime = isBesideLocalTime;
+            });
+        }
+    }
+
+    /** Forgets the references to times, before the statement is bound again with other types. */
+    public static void discardTimes() {
+        if (CURRENT.isBound()) {
+            CURRENT.get()
+                    .references
+                    .removeIf(reference -> Type.TIMESTAMP.equals(reference.type) || Type.DATE.equals(reference.type));
+        }
+    }
+
     public static boolean isRecording() {
         return CURRENT.isBound();
     }
@@ -128,12 +155,21 @@ public final class ParameterContexts {
 
     /** Records that {@code value}, with its sources and {@code definitions}, is used as a time without a zone. */
     public static void recordLocalTime(Expression value, Function<Expression, List<Expression>> definitions) {
-        if (!CURRENT.isBound() || !CURRENT.get().localTimes.add(value)) {
-            return;
+        if (CURRENT.isBound()) {
+            markReferences(value, definitions, CURRENT.get().localTimes, reference -> reference.isLocalTime = true);
         }
-        findReference(value).ifPresent(reference -> reference.isLocalTime = true);
-        Iterables.concat(CURRENT.get().sourcesByValue.getOrDefault(value, List.of()), definitions.apply(value))
-                .forEach(source -> recordLocalTime(source, definitions));
+    }
+
+    private static void markReferences(
+            Expression value,
+            Function<Expression, List<Expression>> definitions,
+            Set<Expression> visitedValues,
+            Consumer<Reference> marker) {
+        if (visitedValues.add(value)) {
+            findReference(value).ifPresent(marker);
+            Iterables.concat(CURRENT.get().sourcesByValue.getOrDefault(value, List.of()), definitions.apply(value))
+                    .forEach(source -> markReferences(source, definitions, visitedValues, marker));
+        }
     }
 
     public static void recordIntegerDivision() {

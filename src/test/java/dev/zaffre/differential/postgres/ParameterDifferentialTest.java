@@ -3,6 +3,7 @@ package dev.zaffre.differential.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.google.common.base.CharMatcher;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.TestCluster;
 import java.math.BigDecimal;
@@ -15,6 +16,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.sql.Types;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -156,6 +158,8 @@ class ParameterDifferentialTest {
     @ValueSource(
             strings = {
                 "SELECT count(*) FROM sample WHERE sold_at < coalesce(?, now())",
+                "SELECT count(*) FROM sample WHERE coalesce(?, now()) > sold_at",
+                "SELECT count(*) FROM sample WHERE coalesce(sold_at, now()) < ?",
                 "SELECT count(*) FROM sample WHERE sold_at < least(?, now())::timestamp",
                 "SELECT count(*) FROM sample WHERE sold_at <= coalesce(?, now()) - INTERVAL '1 hour'",
                 "SELECT count(*) FROM sample WHERE sold_at < date_trunc('hour', coalesce(?, now()))",
@@ -228,12 +232,55 @@ class ParameterDifferentialTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The result of an aggregate is not known to be an instant",
-            withExceptions = AssertionError.class)
     void anOffsetAppliesBesideAnAggregatedInstant() throws SQLException {
         anOffsetAppliesBesideAnInstantOfADerivedTable(
                 "SELECT max(to_timestamp(1767225600 + id * 3600)) AS x FROM sample GROUP BY id");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "coalesce(x, sold_at) < ?",
+                "CASE WHEN id >= 0 THEN greatest(x, '2020-01-01 00:00+09') END < ?",
+                "INTERVAL '1 hour' + x IN (?, ?)",
+                "? = ANY(ARRAY[nullif(x, now())])",
+                "(SELECT max(x) FROM instants b WHERE b.id = a.id) < ?",
+                "EXISTS (SELECT 1 WHERE x < ?)",
+                "(?, id) IN (SELECT first_value(x) OVER (PARTITION BY id), id FROM instants)",
+                "(sold_at, x + INTERVAL '5 hours') = (?, ?)",
+                "x IN (SELECT lag(x, 99, ?) OVER () FROM instants)",
+                "x IN (SELECT ? INTERSECT SELECT x FROM instants)",
+                "x IN (VALUES (now()), (?))",
+                "x IN (SELECT * FROM generate_series(?, to_timestamp(1767312000), INTERVAL '1 hour'))",
+                "id IN (SELECT id FROM (SELECT sold_at AS x FROM sample) s JOIN instants USING (x) WHERE x > ?)",
+                "id IN (SELECT id FROM sample GROUP BY id HAVING (max(sold_at) > ?) <> (max(sold_at AT TIME ZONE 'UTC') > ?))",
+                "extract(hour FROM x AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo') = 2",
+                "nullif(sold_at, x + INTERVAL '1 day') < ?"
+            })
+    void anInstantStaysOneInEveryExpressionAndRelation(String condition) throws SQLException {
+        anIndirectlyUsedTimestampHasTheSameMeaning(
+                "WITH instants AS (SELECT *, to_timestamp(1767225600 + id * 3600) AS x FROM sample)"
+                        + " SELECT id FROM instants a WHERE " + condition + " ORDER BY 1");
+    }
+
+    @Test
+    void anOffsetAppliesBesideTheClockAsTheDefaultOfAColumn() throws SQLException {
+        assertDefaultPrecedes("now()", Duration.ofHours(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "One value cannot suit both a local column and an instant, because sessions have no time zone",
+            withExceptions = AssertionError.class)
+    void anOffsetAppliesBesideAShiftedClockAsTheDefaultOfAColumn() throws SQLException {
+        assertDefaultPrecedes("now() + INTERVAL '1 day'", Duration.ofHours(25));
+    }
+
+    private static void assertDefaultPrecedes(String defaultValue, Duration timeFromNow) throws SQLException {
+        assertRows(
+                "SELECT coalesce(max(sold_at), " + defaultValue + ") < ? FROM sample WHERE id < 0",
+                Timestamp.from(Instant.now().plus(timeFromNow)),
+                List.of("true"));
     }
 
     @Test
@@ -265,11 +312,13 @@ class ParameterDifferentialTest {
     private static List<String> readRows(Connection database, String sql, Object value) throws SQLException {
         Calendar calendar = Calendar.getInstance(TimeZone.getTimeZone("America/New_York"));
         try (PreparedStatement statement = database.prepareStatement(sql + " -- " + value)) {
-            switch (value) {
-                case Timestamp time -> statement.setTimestamp(1, time, calendar);
-                case Date date -> statement.setDate(1, date, calendar);
-                case String text -> statement.setObject(1, text, Types.OTHER);
-                default -> statement.setObject(1, value);
+            for (int index = 1; index <= CharMatcher.is('?').countIn(sql); index++) {
+                switch (value) {
+                    case Timestamp time -> statement.setTimestamp(index, time, calendar);
+                    case Date date -> statement.setDate(index, date, calendar);
+                    case String text -> statement.setObject(index, text, Types.OTHER);
+                    default -> statement.setObject(index, value);
+                }
             }
             List<String> values = new ArrayList<>();
             try (ResultSet rows = statement.executeQuery()) {

@@ -1,0 +1,120 @@
+package dev.zaffre.sql.binder;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.sql.binder.TrackedValue.Origin;
+import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.Operation;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.calcite.rex.RexDynamicParam;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexNode;
+
+/**
+ * Derives the origins of the expressions of one Calcite node. A time has the origins of all times that it is computed
+ * from, and a fraction those of all fractions, whatever the function or relation. Only conversions replace them.
+ */
+final class ValueOrigins {
+    private final BindContext context;
+    private final IdentityHashMap<RexNode, TrackedValue> valuesByNode = new IdentityHashMap<>();
+    /** Equal calls of a window function are bound only once. */
+    private final Map<RexNode, Set<Origin>> originsByWindow = new HashMap<>();
+
+    ValueOrigins(BindContext context) {
+        this.context = context;
+    }
+
+    TrackedValue getValue(RexNode node) {
+        return Objects.requireNonNull(valuesByNode.get(node));
+    }
+
+    /** Omits the nodes that are no values, such as intervals. */
+    List<TrackedValue> listValues(List<RexNode> nodes) {
+        return nodes.stream().map(valuesByNode::get).filter(Objects::nonNull).toList();
+    }
+
+    void recordSubquery(RexNode node, TrackedValue firstField) {
+        valuesByNode.put(node, firstField);
+    }
+
+    void recordWindow(RexNode call, Expression result) {
+        List<RexNode> arguments =
+                ExpressionBinder.getOperands(ExpressionBinder.getOperands(call).getFirst());
+        Operation.Window window = (Operation.Window) Objects.requireNonNull(ExpressionBinder.findOperation(call));
+        originsByWindow.put(call, deriveOrigins(window.definition().name(), listValues(arguments), result));
+    }
+
+    /** Records that {@code node}, whose operands or subquery have been recorded, is bound to {@code value}. */
+    void recordNode(RexNode node, Expression value) {
+        List<RexNode> operands = ExpressionBinder.getOperands(node);
+        Set<Origin> origins = switch (ExpressionBinder.findOperation(node)) {
+            case Operation.Cast cast
+            when Types.isTemporal(value.type()) ->
+                convertTime(getValue(operands.getFirst()), cast.target().name().equals("timestamptz"));
+            case Operation.Named named
+            when named.name().equals("at_timezone") ->
+                convertTime(
+                        getValue(operands.getFirst()), !new TimeZones(this).convertsFromInstant(operands.getFirst()));
+            case Operation.Named named -> deriveOrigins(named.name(), listValues(operands), value);
+            case Operation.Cast _ -> mergeOrigins(listValues(operands), value);
+            case Operation.Window _ -> Objects.requireNonNull(originsByWindow.get(node));
+            case Operation.Subquery _ -> getValue(node).origins();
+            case null, default ->
+                switch (node) {
+                    case RexInputRef _ -> context.trackColumn(value).origins();
+                    case RexDynamicParam parameter ->
+                        Objects.requireNonNull(context.originsByParameterIndex.get(parameter.getIndex()));
+                    default -> Types.isTemporal(value.type()) ? Set.of(Origin.CONSTANT_TIME) : Set.of();
+                };
+        };
+        valuesByNode.put(node, new TrackedValue(value, origins));
+    }
+
+    /** Returns the origins of the {@code result} of the operator, function, aggregate or window function {@code name}. */
+    static Set<Origin> deriveOrigins(String name, List<TrackedValue> operands, Expression result) {
+        return switch (name) {
+            case "now", "current_timestamp" -> Set.of(Origin.CLOCK);
+            case "to_timestamp" -> Set.of(Origin.INSTANT);
+            case "localtimestamp" -> Set.of(Origin.CONSTANT_TIME);
+            case "/", "avg" ->
+                result.type().kind() == Type.Kind.DECIMAL ? Set.of(Origin.QUOTIENT) : mergeOrigins(operands, result);
+            // Their second operand is only compared.
+            case "nullif", "min_by", "max_by" ->
+                mergeOrigins(
+                        Coercions.isUntyped(operands.getFirst().value()) ? operands : operands.subList(0, 1), result);
+            default -> mergeOrigins(operands, result);
+        };
+    }
+
+    /** Returns the origins of a {@code result} that is computed or selected from {@code sources}. */
+    static Set<Origin> mergeOrigins(List<TrackedValue> sources, Expression result) {
+        Set<Origin> origins = EnumSet.noneOf(Origin.class);
+        sources.forEach(source -> origins.addAll(source.origins()));
+        boolean hasQuotient = origins.remove(Origin.QUOTIENT);
+        if (!Types.isTemporal(result.type())) {
+            return hasQuotient && Arithmetic.holdsQuotient(result.type()) ? Set.of(Origin.QUOTIENT) : Set.of();
+        }
+        return result.type().equals(Type.DATE) || origins.equals(Set.of(Origin.CONSTANT_TIME))
+                ? convertTime(new TrackedValue(result, origins), /* isInstant= */ false)
+                : origins;
+    }
+
+    private static Set<Origin> convertTime(TrackedValue source, boolean isInstant) {
+        if (isInstant) {
+            return Set.of(Origin.INSTANT);
+        }
+        if (source.isLocalTime()) {
+            return Set.of(Origin.LOCAL_TIME);
+        }
+        if (source.isInstant() || source.origins().contains(Origin.CONVERTED_INSTANT)) {
+            return Set.of(Origin.CONVERTED_INSTANT);
+        }
+        return Set.of(source.value() instanceof Expression.Literal ? Origin.CONSTANT_TIME : Origin.LOCAL_TIME);
+    }
+}
