@@ -28,6 +28,14 @@ final class SourceDirectory {
 
     /** Returns the data files below {@code source} in table order, or that path if it is a file. */
     static List<Path> listFiles(Path source) {
+        return listLegacyFiles(source).stream()
+                .filter(path ->
+                        path.equals(source) || !path.getFileName().toString().startsWith("_"))
+                .toList();
+    }
+
+    /** Like {@link #listFiles}, but includes names such as {@code _tmp_x=1.parquet}, as the release 72eaf68 did. */
+    static List<Path> listLegacyFiles(Path source) {
         if (!Files.isDirectory(source) && !Files.isRegularFile(source)) {
             throw new ZaffreException(ErrorCode.INVALID_REQUEST, source + MISSING_SUFFIX);
         }
@@ -44,7 +52,7 @@ final class SourceDirectory {
                 }
                 if (Files.isDirectory(path)) {
                     refuseTableFormat(path);
-                } else if (path.equals(source) || !path.getFileName().toString().startsWith("_")) {
+                } else {
                     files.add(path);
                 }
             }

@@ -98,15 +98,24 @@ public final class SourceTable {
                 .toList();
         Map<String, Map<Path, String>> earlierNames = new HashMap<>();
         options.earlierOuterPartitions().forEach(outer -> earlierNames.put(outer.toString(), nameFiles.apply(outer)));
-        options.legacyPrefixes()
-                .forEach(prefix -> earlierNames.put(
-                        prefix, Maps.toMap(paths, path -> name + "/" + prefix + directory.relativize(path))));
+        List<Path> legacyPaths = options.legacyPrefixes().isEmpty()
+                ? List.of()
+                : SourceDirectory.listLegacyFiles(source).stream()
+                        .filter(path -> Files.isRegularFile(path) && Files.isReadable(path))
+                        .toList();
+        for (String prefix : options.legacyPrefixes()) {
+            Function<Path, String> nameFile = path -> name + "/" + prefix + directory.relativize(path);
+            earlierNames.put(prefix, Maps.toMap(paths, nameFile::apply));
+            earlierNames.put(prefix + " with hidden files", Maps.toMap(legacyPaths, nameFile::apply));
+        }
+        Map<Map<Path, String>, Set<Long>> fileIdsByNames = new HashMap<>(Map.of(names, getFileIds(files)));
         return new SourceTable(
                 name,
                 options,
                 files,
                 Map.copyOf(Maps.transformValues(
-                        earlierNames, earlier -> earlier.equals(names) ? getFileIds(files) : computeFileIds(earlier))));
+                        earlierNames,
+                        earlier -> fileIdsByNames.computeIfAbsent(earlier, SourceTable::computeFileIds))));
     }
 
     private static Set<Long> computeFileIds(Map<Path, String> namesByPath) {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeTest {
     private static final String FIXTURE =
@@ -126,19 +127,23 @@ class UpgradeTest {
             String directory, boolean isOnWorkers, String requestId, @TempDir Path root) throws IOException {
         Path fixture = Path.of("src/test/resources/appends-format-4").toAbsolutePath();
         try (StorageCluster cluster = new StorageCluster(root)) {
-            for (String id : List.of(WRITER, "worker-0")) {
-                cluster.copyDisk(fixture.resolve(id).toString(), id);
-            }
-            cluster.startNodes(1);
-            Source source = new Source(fixture.resolve(directory).toString(), isOnWorkers, 0);
-
-            assertThat(cluster.call(
-                                    WRITER,
-                                    TableAdministration.APPEND_ROWS,
-                                    new TableAdministration.Append("t", source, null, requestId))
+            assertThat(repeatAppend(cluster, fixture.resolve(directory), isOnWorkers, requestId)
                             .isRepeat())
                     .isTrue();
             assertThat(cluster.readTable("t")).hasSize(5);
+        }
+    }
+
+    /** The release 72eaf68 appended both files of the source, of which one is now hidden. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAppendThatIncludedAHiddenFileIsRecognized(boolean isOnWorkers, @TempDir Path root) throws IOException {
+        Path fixture = Path.of("src/test/resources/append-with-hidden-file").toAbsolutePath();
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            assertThat(repeatAppend(cluster, fixture.resolve("source"), isOnWorkers, null)
+                            .isRepeat())
+                    .isTrue();
+            assertThat(cluster.readTable("t")).hasSize(3);
         }
     }
 
@@ -154,6 +159,18 @@ class UpgradeTest {
                     () -> catchThrowable(coordinator::pinTables).getMessage().contains("Start [worker-0]"));
             assertThat(coordinator.hasLease()).isFalse();
         }
+    }
+
+    /** Starts the nodes from the disks beside {@code directory}, and appends it. */
+    private static TableAdministration.RowCounts repeatAppend(
+            StorageCluster cluster, Path directory, boolean isOnWorkers, String requestId) throws IOException {
+        for (String id : List.of(WRITER, "worker-0")) {
+            cluster.copyDisk(directory.resolveSibling(id).toString(), id);
+        }
+        cluster.startNodes(1);
+        Source source = new Source(directory.toString(), isOnWorkers, 0);
+        return cluster.call(
+                WRITER, TableAdministration.APPEND_ROWS, new TableAdministration.Append("t", source, null, requestId));
     }
 
     private static void assertItemsAreReadAndPruned(StorageCluster cluster) {
