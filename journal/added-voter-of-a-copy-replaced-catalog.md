@@ -12,7 +12,8 @@ would yield. Both cases have the same disks and messages.
 Continuing to serve was rejected: on old disks, it gives outdated rows, and the next commit discards confirmed ones. `cluster
 add-worker` renames the catalog of a directory that `cluster.json` does not list.
 
-**Cost.** One such node stops all statements until the operator stops it or discards a history. Old disks no longer yield to a
+**Cost.** One such node stops all statements until the operator stops it or discards a history,
+[unless the copy ran beside the cluster](voter-of-a-copy-stopped-statements.md). Old disks no longer yield to a
 minority without the operator.
 
 **Tests.** `CatalogRecoveryTest.oneAddedVoterOfAChangedCopyDoesNotReplaceTheCatalog`,

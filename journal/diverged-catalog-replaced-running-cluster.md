@@ -34,8 +34,13 @@ The extended simulation found two mistakes in the first version.
 
 ## Limits
 
-If the original is stopped and has no commit after the copy, a changed copy is indistinguishable from its future, and wins. With
-two nodes, neither outnumbers the other, so a changed copy makes the cluster `BUSY` until the operator chooses.
+If the original is stopped and has no commit after the copy, a changed copy is indistinguishable from its future, and wins. Take a
+backup B of all disks, start it and commit a change, which gives the disks C. Four disks of B beside one of C are what an operator has
+after putting one tested disk into the stopped original. They are also, byte for byte, what remains if C was the real cluster and four nodes
+return with old disks, and then the change is confirmed and must survive. Paths and inode numbers do not separate the cases, because
+a real cluster may itself have been restored or moved. `aStoppedUnchangedClusterDoesNotContinueFromOneDiskOfAChangedCopy` is expected to fail.
+
+With two nodes, neither outnumbers the other, so a changed copy makes the cluster `BUSY` until the operator chooses.
 
 ## Cost
 

@@ -28,3 +28,19 @@ after:
 | 3 s | 58 s |
 
 Writes of up to 200 ms leave the timeouts unchanged. The test is `CatalogProtocolTest.votersWithSlowDisksElectALeaderThatStays`.
+
+## What stays open
+
+An independent test saw 45 s of `BUSY` with 1 s for each `fsync`, which is 2 s for a write. The candidate's vote, the others' votes and
+the first entry are consecutive writes, which together with the detection of the loss exceed the lease of 7 s. Four attempts to shorten
+the outage were simulated on 14 seeds, and none improved every case, so none was kept. The times are those of the last `BUSY`.
+
+| attempt | three slow voters | five slow voters |
+| --- | --- | --- |
+| None | 15 to 27 s | 0 to 35 s |
+| End the leader's timeout once its node is unresponsive | 15 to 27 s | 0 to 32 s, but up to 85 s instead of 57 s with writes of 3 s |
+| Also leave the heartbeat and pre-vote timers unscaled | 15 to 27 s | 0 to 30 s, but up to 21 s instead of 14 s with writes of 0.9 s |
+| Estimate the write time from one write during an election | 11 to 35 s | 0 to 36 s |
+| Let the voters campaign in turn | 15 to 19 s | 27 to 30 s |
+
+`CatalogProtocolTest.statementsContinueAfterALeadersLossIfWritesTakeSeconds` is expected to fail.

@@ -1,6 +1,7 @@
 package dev.zaffre.catalog;
 
 import com.google.common.collect.Maps;
+import dev.zaffre.transport.Incarnations;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -103,7 +104,29 @@ final class BranchTracker {
                 && other.group().listVoterIds().contains(sender.id())
                 && !own.group().listVoterIds().contains(sender.id())
                 && own.isOutdatedBy(other)
-                && !own.hasAbandoned(other);
+                && !own.hasAbandoned(other)
+                && !isConcurrentCopy(self, own.group(), other.group());
+    }
+
+    /**
+     * Returns whether, for most voters of {@code own}, {@code other} names a process that started while that voter and
+     * {@code self} were running. Those processes cannot have used the disks of this group, so these were not rolled back.
+     */
+    private boolean isConcurrentCopy(Member self, VoterGroup own, VoterGroup other) {
+        // The bound excludes the random incarnations of earlier releases.
+        long maxStartMillis = getStartMillis(self) + peers.getTime().plusDays(1).toMillis();
+        long duplicateCount = other.voters().stream()
+                .filter(voter -> own.listVoterIds().contains(voter.id()) && peers.isResponsive(voter.id()))
+                .filter(voter -> getStartMillis(voter) < maxStartMillis
+                        && getStartMillis(voter) > getStartMillis(self)
+                        && getStartMillis(voter)
+                                > getStartMillis(peers.findMember(voter.id()).orElseThrow()))
+                .count();
+        return 2 * duplicateCount > own.voters().size();
+    }
+
+    private static long getStartMillis(Member member) {
+        return Incarnations.getStartEpochMillis(member.incarnation());
     }
 
     private Set<String> listDepartedIds(Member sender, Branch other) {

@@ -99,6 +99,11 @@ public final class CatalogClient {
                     + node.getSelf().id()
                     + " through a recovery or a copy. Stop the nodes whose changes to discard, delete their tables/catalog files, and start them";
         }
+        Optional<String> recoveringId = node.findRecoveringCoordinatorId().filter(id -> !node.isResponsive(id));
+        if (recoveringId.isPresent()) {
+            return "the voters wait for a recovery that " + recoveringId.get()
+                    + " has not finished. Start it, or make sure that it has stopped and run 'zaffre cluster recover' again";
+        }
         List<String> voterIds = node.listVoterIds();
         List<String> missingIds =
                 voterIds.stream().filter(id -> !node.isResponsive(id)).toList();

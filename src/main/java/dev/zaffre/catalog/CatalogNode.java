@@ -55,7 +55,7 @@ public final class CatalogNode {
 
     private @Nullable Voter voter;
     private @Nullable CatalogClient client;
-    private @Nullable Fence fence;
+    private volatile @Nullable Fence fence;
     private long tickCount;
     private long lastWriteNanos;
 
@@ -119,6 +119,11 @@ public final class CatalogNode {
         isDiskUnusable = condition;
     }
 
+    /** Writes the node's group and log again, after their file was deleted. */
+    public void restoreGroupFile() {
+        environment.execute(this::rewriteGroup);
+    }
+
     public void registerMetrics(Metrics metrics) {
         metrics.registerGauge(
                 "zaffre_catalog_leader", "1 on the leader of the catalog's voters.", () -> isLeader ? 1 : 0);
@@ -150,6 +155,11 @@ public final class CatalogNode {
 
     BranchTracker getBranches() {
         return branches;
+    }
+
+    /** Returns the id of the coordinator whose recovery has fenced this node. Thread-safe. */
+    Optional<String> findRecoveringCoordinatorId() {
+        return Optional.ofNullable(fence).map(Fence::coordinatorId);
     }
 
     LogState getCommittedState() {
@@ -459,8 +469,14 @@ public final class CatalogNode {
 
     /** A replaced voter writes nothing else, so only this shows that its disk has recovered. */
     private void retryFailedWrite() {
+        if (hasWriteFailed) {
+            rewriteGroup();
+        }
+    }
+
+    private void rewriteGroup() {
         VoterGroup current = group;
-        if (hasWriteFailed && current != null) {
+        if (current != null) {
             try {
                 writeGroup(new StoredGroup(current, voter == null ? initialLog : voter.findLog()));
             } catch (IOException e) {

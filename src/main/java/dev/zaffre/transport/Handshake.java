@@ -51,7 +51,7 @@ final class Handshake {
     }
 
     static long createIncarnation() {
-        return RANDOM.nextLong();
+        return Incarnations.createIncarnation(System.currentTimeMillis(), RANDOM.nextLong());
     }
 
     void sendHello(Channel channel) {

@@ -3,6 +3,6 @@ package dev.zaffre.transport;
 /**
  * The identity of a process.
  *
- * @param incarnation drawn at random on each start of the node
+ * @param incarnation new on each start of the node; see {@link Incarnations}
  */
 public record Peer(String nodeId, long incarnation) {}

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted faults in simulated time. {@link AppendHistory} checks every read throughout. */
 @ParameterizedClass
@@ -235,6 +236,19 @@ class CatalogProtocolTest {
                         () -> getCoordinator(1).readVersion().isEmpty()))
                 .isFalse();
         assertThat(history.tryAppend(getCoordinator(1), RESUMPTION_LIMIT)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("An election and the first commits take several consecutive writes")
+    void statementsContinueAfterALeadersLossIfWritesTakeSeconds() {
+        startCluster(2, 3, 0);
+        cluster.listMachines().subList(2, 5).forEach(worker -> worker.writeDuration = Duration.ofSeconds(2));
+
+        getCoordinator(0).kill();
+
+        assertThat(history.runUntil(
+                        RESUMPTION_LIMIT, () -> getCoordinator(1).readVersion().isEmpty()))
+                .isFalse();
     }
 
     @Test

@@ -71,6 +71,28 @@ class CatalogRecoveryTest {
         assertAppends(first);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anInterruptedRecoveryIsNamedAndEndsWithARestartOrARepeat(boolean isRepeated) {
+        interruptRecovery();
+
+        assertThat(second.getClient().describeVoters()).contains("a recovery that coordinator-0 has not finished");
+        if (isRepeated) {
+            assertThat(recoverCluster(second, Set.of())).isCompletedWithValue(true);
+        } else {
+            first.start();
+        }
+        assertAppends(second);
+    }
+
+    @Test
+    @ExpectedToFail("A fenced voter cannot tell a dead coordinator from one that has started an era behind a partition")
+    void anInterruptedRecoveryEndsWithoutAnOperator() {
+        interruptRecovery();
+
+        assertAppends(second);
+    }
+
     @Test
     void aCommitThatARecoveryCompletesTakesEffectOnce() {
         workers.forEach(Machine::pause);
@@ -181,6 +203,49 @@ class CatalogRecoveryTest {
         assertThat(first.readVersion()).contains(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "false, false"})
+    void anAddedVoterOfAConcurrentCopyDoesNotInterruptStatements(boolean isOffline, boolean isColdCopy) {
+        Machine added = workers.getLast();
+        added.isDrained = true;
+        added.kill();
+        cluster.listCoordinators().forEach(machine -> {
+            history.runFor(TIMEOUT);
+            machine.restart(machine.disk);
+        });
+        history.runFor(TIMEOUT);
+        SimulatedCluster copy = new SimulatedCluster(cluster);
+        if (isColdCopy) {
+            cluster.listMachines().subList(0, 4).forEach(machine -> machine.restart(machine.disk));
+        }
+        copy.runFor(Duration.ofSeconds(1));
+        restartCluster(copy, isOffline);
+        copy.runFor(TIMEOUT);
+        commitDivergedValue(copy);
+        history.runFor(TIMEOUT.multipliedBy(2));
+
+        added.restart(copy.getMachine(added.id).disk);
+
+        assertThat(history.runUntil(
+                        TIMEOUT,
+                        () -> first.readVersion().isEmpty()
+                                || second.readVersion().isEmpty()))
+                .isFalse();
+        assertAppends(first);
+        assertThat(history.runUntil(TIMEOUT, () -> added.hasRetainedFiles)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("These are also the disks of a cluster in which all nodes but one were restored from a backup")
+    void aStoppedUnchangedClusterDoesNotContinueFromOneDiskOfAChangedCopy() {
+        String expected = first.readVersion().orElseThrow().value();
+        workers.getLast().disk = startCopy(true).getMachine(workers.getLast().id).disk;
+
+        cluster.startOffline();
+
+        assertThat(first.disk.computeLastVersion().value()).isEqualTo(expected);
+    }
+
     @Test
     void anEarlierGroupWithoutCommitsYieldsToMoreLaterVoters() {
         workers.forEach(worker -> worker.isDrained = true);
@@ -223,6 +288,18 @@ class CatalogRecoveryTest {
         cluster.runFor(TIMEOUT);
 
         assertThat(first.readVersion()).isEmpty();
+    }
+
+    /** The first coordinator dies after its recovery has fenced two other voters. Then the other two return. */
+    private void interruptRecovery() {
+        workers.forEach(Machine::pause);
+        Machine restarted = workers.getFirst();
+        restarted.restart(restarted.disk);
+        var _ = first.getClient().recoverCluster(Set.of());
+        history.runFor(Duration.ofSeconds(6));
+        first.kill();
+        workers.forEach(Machine::resume);
+        history.runFor(TIMEOUT);
     }
 
     /** The last worker becomes a voter, stores an append and stops. The others restart with their earlier disks. */

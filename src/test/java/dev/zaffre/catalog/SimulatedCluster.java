@@ -3,6 +3,7 @@ package dev.zaffre.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import dev.zaffre.transport.Incarnations;
 import io.microraft.exception.RaftStoreException;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,6 +56,7 @@ final class SimulatedCluster {
     /** Creates another cluster of stopped machines that have copies of the disks of {@code original}. */
     SimulatedCluster(SimulatedCluster original) {
         random = new Random(original.random.nextLong());
+        nowNanos = original.nowNanos;
         for (Machine source : original.listMachines()) {
             Machine machine = new Machine(source.id, source.rack);
             machine.disk = source.disk;
@@ -250,7 +252,11 @@ final class SimulatedCluster {
         NodeProcess(Machine machine) {
             this.machine = machine;
             node = new CatalogNode(
-                    new Member(machine.id, random.nextLong(), machine.isCoordinator(), machine.rack),
+                    new Member(
+                            machine.id,
+                            Incarnations.createIncarnation(nowNanos / 1_000_000, random.nextLong()),
+                            machine.isCoordinator(),
+                            machine.rack),
                     this,
                     machine.disk,
                     null);
