@@ -7,6 +7,12 @@ too, queries failed with `DATA_CORRUPT`.
 
 **Cause.** `CopyProbe` looks only for data files, and reports take the blob ids from memory.
 
-**Fix.** None was tried; the bug is open. Restarting the emptied worker restores its manifests.
+**Fix.** The disk probe withdraws the manifests whose files are gone, so that they are copied again. It rewrites a missing catalog
+file from memory, and a missing index from the cache; without a cached index it withdraws the copy. Coordinators had the same fault,
+and now run the same probe.
 
-**Test.** `DiskFailureTest.deletedManifestsAreRestoredWithTheCopies`, expected to fail.
+**Result.** An emptied worker had all of its files again after 11 s, and an emptied coordinator after 2 s.
+
+**Cost.** One `stat` for each manifest blob every 2.5 s.
+
+**Tests.** `DiskFailureTest.deletedManifestsAreRestoredWithTheCopies` and `runningNodesRestoreTheirDeletedMetadata`.

@@ -4,12 +4,16 @@
 
 **Cause.** The repair is a placement change, and the copies of changes had no limit.
 
-**Fix.** Its requests tell the worker to apply `storage.repair_rate`. One repair gives a worker about 1 GB, because a slow copy of all
-files could exceed the timeout of its request and would then be discarded.
+**Failed attempt.** The worker slowed the copies. An independent test found that the repair then kept its change open, which blocked
+drains and the deletion of files until it ended.
 
-**Cost.** Files stay in one rack for longer; not measured. A worker of the previous release ignores the limit.
+**Fix.** Workers report their `storage.repair_rate`, and the coordinator keeps a token bucket for each. After each
+`storage.report_interval`, one change copies the files that the budgets permit, so the repair waits outside any change. It also waits
+while its coordinator drains or adds a worker.
 
-**Test.** `CommitSafetyTest.theCopiesToASecondRackAreLimitedByTheRepairRate`. The batch size has no test.
+**Result.** At 1 MB a second, 17 files of 1 MB had arrived after 20 s. A drain on the other coordinator then took 3.7 s.
 
-**Undone.** An independent test found that the slower repair keeps its change open, which blocks drains and the deletion of files until it ends. That is
-worse than the unlimited copies, so the test is now an expected failure. Each batch would need a change of its own.
+**Cost.** Files stay in one rack for longer. The rate is an average: each batch is copied at full speed. For a worker of the previous
+release, the coordinator applies its own setting.
+
+**Tests.** `CommitSafetyTest.theCopiesToASecondRackAreLimitedByTheRepairRate` and `aRackRepairThatWaitsForItsRateDoesNotDelayADrain`.

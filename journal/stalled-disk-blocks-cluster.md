@@ -12,9 +12,12 @@ worker with a stalled read or sync leaves its coordinators, which ends whatever 
 instead have failed large imports.
 
 Against false alarms, time is counted in the monitor's ticks, which a pause or a lack of CPU delays too. While other calls complete, one
-may take three times as long. A sync gets twice the time of a read, because it waits for other processes' writes.
+may take three times as long.
 
-**Cost.** Each blocking read and each open updates a concurrent set; not measured. Queries wait about 10 s for a stalled disk, and changes
-about 22 s. A coordinator's disk is not monitored.
+At first every sync got twice the time of a read, which delayed changes for 22 s. Now it gets that only after slow syncs that completed.
+So that a large import shows progress, copies are synced every 16 MB, and each sync of a file counts. The probe's own syncs do not.
 
-**Test.** `DiskFailureTest.replicasTakeTheWorkOfAStalledDiskAndItsWorkerReturns` and `StallDetectorTest`.
+**Cost.** Each blocking read and each open updates a concurrent set; not measured. Nor were the added syncs.
+Queries and changes wait 10 to 13 s for a stalled disk. A disk that suddenly completes no sync for over 10 s counts as failed until it does.
+
+**Test.** `DiskFailureTest.replicasTakeTheWorkOfAStalledDiskAndItsWorkerReturns`, `DiskMonitorTest` and `StallDetectorTest`.

@@ -136,6 +136,7 @@ public final class Coordinator implements Node {
                 && !registry.isShuttingDown()
                 && !peers.mayOnlyPeersHaveWorkers()
                 && storage.hasLease()
+                && !storage.hasOwnDiskStalled()
                 && (isComplete || System.nanoTime() - jitWarmUpEndNanos.join() > STARTUP_GRACE_NANOS);
     }
 }

@@ -12,7 +12,9 @@ import dev.zaffre.storage.manifest.CatalogRoot;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
 import dev.zaffre.storage.replica.BlobStore;
+import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.StallGuard;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,6 +57,7 @@ final class CatalogFollower implements CatalogClient.VersionListener {
     private final TablePins pins;
     private final Holdings holdings;
     private final Executor loader;
+    private final StallGuard stallGuard;
     private volatile VersionPreparer preparer = _ -> CompletableFuture.completedFuture(null);
     private volatile @Nullable LoadedVersion loaded;
     private final AtomicReference<@Nullable Proposal> lastProposal = new AtomicReference<>();
@@ -68,12 +71,14 @@ final class CatalogFollower implements CatalogClient.VersionListener {
 
     private CompletableFuture<?> lastRetry = CompletableFuture.completedFuture(null);
 
-    CatalogFollower(CatalogService catalog, BlobStore blobs, TablePins pins, Holdings holdings, Executor executor) {
+    CatalogFollower(
+            CatalogService catalog, BlobStore blobs, TablePins pins, Holdings holdings, BlockingHandlers handlers) {
         this.catalog = catalog;
         this.blobs = blobs;
         this.pins = pins;
         this.holdings = holdings;
-        loader = MoreExecutors.newSequentialExecutor(executor);
+        loader = MoreExecutors.newSequentialExecutor(handlers.executor());
+        stallGuard = handlers.stallGuard();
     }
 
     /** The current tables are at least as new as the result. */
@@ -93,7 +98,12 @@ final class CatalogFollower implements CatalogClient.VersionListener {
     @Override
     public CompletableFuture<?> applyVersion(long historyId, CatalogVersion version) {
         if (!lastDiscard.isDone() || !hasLoaded(historyId, version)) {
-            return CompletableFuture.runAsync(() -> loadVersion(historyId, version), loader);
+            return stallGuard.submitTask(
+                    () -> {
+                        loadVersion(historyId, version);
+                        return version;
+                    },
+                    loader);
         }
         if (lastRetry.isDone() && !pins.getCurrent().getUnloadedNames().isEmpty()) {
             lastRetry = CompletableFuture.runAsync(this::retryMissingBlobs, loader);
@@ -134,6 +144,14 @@ final class CatalogFollower implements CatalogClient.VersionListener {
         blobs.pullBlobs(Sets.difference(state.listBlobIds(), current.getState().listBlobIds()), writer);
         try (TableSnapshot snapshot = new TableSnapshot(pins, loadProposal(current, state))) {
             preparer.prepareVersions(snapshot).handle((_, _) -> true).join();
+        }
+    }
+
+    /** Blocks until this node again has the blobs of the loaded tables, if some were deleted or damaged. */
+    void restoreBlobs() throws IOException {
+        TableSet current = pins.getCurrent();
+        if (current.getUnloadedNames().isEmpty()) {
+            blobs.fetchBlobs(current.getState().listBlobIds(), this::listBlobSources);
         }
     }
 

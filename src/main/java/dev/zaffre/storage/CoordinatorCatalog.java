@@ -50,7 +50,7 @@ final class CoordinatorCatalog implements AutoCloseable {
         this.pins = pins;
         CatalogService service = parts.service();
         node = service.getNode();
-        follower = new CatalogFollower(service, parts.blobs(), pins, holdings, handlers.executor());
+        follower = new CatalogFollower(service, parts.blobs(), pins, holdings, handlers);
         client = new CatalogClient(
                 node,
                 follower,
@@ -153,6 +153,7 @@ final class CoordinatorCatalog implements AutoCloseable {
                 deleteGarbage();
                 if (hasLease()) {
                     publisher.recordNewWorkers();
+                    follower.restoreBlobs();
                 }
             } catch (IOException | RuntimeException e) {
                 LOGGER.debug("The maintenance of the catalog failed, and is repeated", e);

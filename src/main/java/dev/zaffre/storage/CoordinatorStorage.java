@@ -1,5 +1,7 @@
 package dev.zaffre.storage;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -10,8 +12,10 @@ import dev.zaffre.storage.TableAdministration.TableSummary;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.DiskMonitor;
 import dev.zaffre.storage.replica.FileTransfer;
 import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.StallGuard;
 import dev.zaffre.storage.replica.StorageMessages;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
@@ -30,11 +34,16 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorStorage implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorStorage.class);
 
+    /** A rack repair starts with a smaller batch, after this fraction of the interval. */
+    private static final int FIRST_BATCH_DIVISOR = 10;
+
     private interface ChangeAction<T> {
         T runChange(CatalogChange change) throws IOException;
     }
 
     private final ExecutorService executor = BlockingTasks.createExecutor("storage");
+    private final StallGuard stallGuard = new StallGuard(this::requireResponsiveDisk);
+    private final DiskMonitor disk;
     private final Holdings holdings;
     private final TablePins pins;
     private final CoordinatorCatalog catalog;
@@ -44,12 +53,13 @@ public final class CoordinatorStorage implements AutoCloseable {
     /** Registers handlers, so {@code transport} is not started yet. A new cluster waits for {@code minimumWorkerCount}. */
     public CoordinatorStorage(NodeOptions options, Transport transport, int minimumWorkerCount) {
         StorageDirectory directory = new StorageDirectory(options.directory());
-        BlockingHandlers handlers = new BlockingHandlers(transport, executor);
+        BlockingHandlers handlers = new BlockingHandlers(transport, executor, stallGuard);
         pins = new TablePins(this::requestReports);
         holdings = new Holdings(pins::isReferenced);
         try {
             directory.deleteLinks();
             NodeCatalog parts = NodeCatalog.start(options, handlers, directory, true);
+            disk = parts.createDiskMonitor(options, directory);
             catalog = new CoordinatorCatalog(options, minimumWorkerCount, handlers, parts, pins, holdings);
         } catch (IOException e) {
             throw new ZaffreException(
@@ -60,7 +70,14 @@ public final class CoordinatorStorage implements AutoCloseable {
         tableChanges = new TableChanges(transport.getAddress(), directory, pins, holdings, catalog::beginChange);
         placement = tableChanges.getPlacement();
         registerHandlers(transport, directory);
-        executor.execute(() -> runRackRepairs(options.configuration().get(StorageSettings.REPORT_INTERVAL)));
+        disk.start(() -> {
+            if (disk.hasStalled()) {
+                stallGuard.failPendingTasks(TableAdministration.createInDoubtException(createStallError()));
+            }
+        });
+        executor.execute(() -> runRackRepairs(
+                options.configuration().get(StorageSettings.REPORT_INTERVAL),
+                options.configuration().get(StorageSettings.REPAIR_RATE)));
         executor.execute(() -> tableChanges
                 .getMaintenance()
                 .runRounds(
@@ -73,9 +90,16 @@ public final class CoordinatorStorage implements AutoCloseable {
         return catalog.hasLease();
     }
 
+    public boolean hasOwnDiskStalled() {
+        return disk.hasStalled();
+    }
+
     /** Pins tables that include every change that any coordinator has confirmed. Throws BUSY without a catalog lease. */
     public TableSnapshot pinTables() {
-        catalog.requireLease();
+        if (!hasLease()) {
+            requireResponsiveDisk();
+            catalog.requireLease();
+        }
         return pinTablesWithoutLease();
     }
 
@@ -133,13 +157,14 @@ public final class CoordinatorStorage implements AutoCloseable {
 
     @Override
     public void close() {
+        disk.close();
         catalog.close();
         executor.shutdownNow();
     }
 
     private void registerHandlers(Transport transport, StorageDirectory directory) {
         FileTransfer.registerHandler(transport, directory, executor);
-        BlockingHandlers handlers = new BlockingHandlers(transport, executor);
+        BlockingHandlers handlers = new BlockingHandlers(transport, executor, stallGuard);
         tableChanges.registerHandlers(handlers, this::listTables);
         handlers.register(
                 WorkerAdministration.ADD_WORKER,
@@ -155,22 +180,46 @@ public final class CoordinatorStorage implements AutoCloseable {
             catalog.awaitVoterRemoval(request.workerId());
             return placement.stopIfUnused(request.workerId());
         });
-        handlers.register(TableAdministration.LIST_TABLES, (_, _) -> {
+        new BlockingHandlers(transport, executor).register(TableAdministration.LIST_TABLES, (_, _) -> {
             catalog.awaitLease();
             return listTables();
         });
     }
 
-    private void runRackRepairs(Duration interval) {
+    private void requireResponsiveDisk() {
+        if (disk.hasStalled()) {
+            throw createStallError();
+        }
+    }
+
+    private ZaffreException createStallError() {
+        return new ZaffreException(
+                ErrorCode.BUSY,
+                "The disk of " + catalog.getNode().getSelf().id()
+                        + " has stalled. Use another coordinator, or repeat the request later");
+    }
+
+    private void runRackRepairs(Duration interval, long defaultRate) {
+        RepairThrottle throttle = new RepairThrottle(workerId -> {
+            Holdings.Worker worker = holdings.findWorker(workerId);
+            return worker == null || worker.report().repairRate() == 0
+                    ? defaultRate
+                    : worker.report().repairRate();
+        });
         while (!Thread.currentThread().isInterrupted()) {
-            if (catalog.isMaintenanceCoordinator() && placement.hasFilesInOneRack()) {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            Set<Long> fileIds =
+                    catalog.isMaintenanceCoordinator() ? placement.selectRackRepairBatch(throttle) : Set.of();
+            if (!fileIds.isEmpty()) {
                 try (CatalogChange change = catalog.beginChange()) {
-                    placement.spreadOverRacks(change);
+                    placement.spreadOverRacks(fileIds, change);
                 } catch (IOException | RuntimeException e) {
                     LOGGER.warn("Cannot copy the files that are in one rack to another now: {}", e.toString());
                 }
             }
-            LockSupport.parkNanos(interval.toNanos());
+            LockSupport.parkNanos(interval.toNanos() / (throttle.isStarting() ? FIRST_BATCH_DIVISOR : 1));
+            // The limit keeps the batches of a target that is slower than its rate from growing.
+            throttle.beginBatch(Comparators.min(stopwatch.elapsed(), interval.multipliedBy(2)));
         }
     }
 

@@ -6,8 +6,10 @@ import dev.zaffre.storage.manifest.CatalogFile;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.replica.BlobStore;
 import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.storage.replica.DiskMonitor;
 import dev.zaffre.storage.replica.StorageMessages;
 import java.io.IOException;
+import java.nio.file.Files;
 
 /** The parts of the catalog that both coordinators and workers run. */
 record NodeCatalog(CatalogService service, BlobStore blobs) {
@@ -26,5 +28,17 @@ record NodeCatalog(CatalogService service, BlobStore blobs) {
                         service.getNode().findClusterId(),
                         service.getNode().findGroup() == null ? file.readFormat3Catalog() : null));
         return new NodeCatalog(service, blobs);
+    }
+
+    /** Returns a monitor, not started yet, whose probes also start the restoration of a deleted catalog or manifest. */
+    DiskMonitor createDiskMonitor(NodeOptions options, StorageDirectory directory) throws IOException {
+        DiskMonitor monitor = new DiskMonitor(directory, options.configuration().get(StorageSettings.DISK_TIMEOUT));
+        monitor.setMetadataProbe(() -> {
+            blobs.withdrawDeletedBlobs();
+            if (Files.notExists(directory.resolve(StorageDirectory.CATALOG_NAME))) {
+                service.getNode().restoreGroupFile();
+            }
+        });
+        return monitor;
     }
 }

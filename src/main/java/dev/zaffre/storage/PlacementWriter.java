@@ -29,9 +29,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Adds and drains workers, and restores the spread over racks. Each is a change of the catalog that keeps the table versions
@@ -52,6 +55,7 @@ final class PlacementWriter {
     private final WorkerCalls workerCalls;
     private final RevisionCommitter committer;
     private final Supplier<CatalogChange> beginChange;
+    private final AtomicInteger reassignmentCount = new AtomicInteger();
 
     PlacementWriter(
             TablePins pins,
@@ -92,26 +96,34 @@ final class PlacementWriter {
         evacuateWorker(workerId, change);
     }
 
-    /** Returns whether {@link #spreadOverRacks} would move a file. */
-    boolean hasFilesInOneRack() {
+    /** Returns the ids of the files that {@link #spreadOverRacks} should move now, and charges them to {@code throttle}. */
+    Set<Long> selectRackRepairBatch(RepairThrottle throttle) {
         TableSet tables = pins.getCurrent();
         CopySets ring = Holdings.createRing(
                 workerCalls.listEligibleWorkers(tables.getState().drainedWorkerIds()));
-        Placement repair = createRackRepair(ring);
-        return ring.hasSeveralRacks()
-                && tables.listManifests().stream()
-                        .flatMap(manifest -> manifest.parts().stream())
-                        .flatMap(part -> part.entries().stream())
-                        .anyMatch(entry -> !repair.selectWorkers(entry).equals(entry.workerIds()));
+        // Each batch would make a running drain or addition of a worker choose its files again.
+        if (!ring.hasSeveralRacks() || reassignmentCount.get() > 0) {
+            return Set.of();
+        }
+        Placement repair = createRackRepair(ring, (entry, targetIds) -> throttle.tryAcquire(targetIds, entry.size()));
+        return tables.listManifests().stream()
+                .flatMap(manifest -> manifest.parts().stream())
+                .flatMap(part -> part.entries().stream())
+                .filter(entry -> !repair.selectWorkers(entry).equals(entry.workerIds()))
+                .map(Manifest.Entry::fileId)
+                .collect(Collectors.toSet());
     }
 
     /** Gives a second rack to the files that were stored while only one was connected. Their first copies stay. */
-    void spreadOverRacks(CatalogChange change) throws IOException {
-        reassignFiles(change, UnaryOperator.identity(), this::createRackRepair);
+    void spreadOverRacks(Set<Long> fileIds, CatalogChange change) throws IOException {
+        reassignFiles(
+                change,
+                UnaryOperator.identity(),
+                ring -> createRackRepair(ring, (entry, _) -> fileIds.contains(entry.fileId())));
     }
 
     /** One repair takes at most half of a worker's available space, because one failed copy discards all others. */
-    private Placement createRackRepair(CopySets ring) {
+    private Placement createRackRepair(CopySets ring, BiPredicate<Manifest.Entry, List<String>> admitCopy) {
         Map<String, Long> remainingBytesByWorkerId = new HashMap<>();
         holdings.listWorkers()
                 .forEach(worker -> remainingBytesByWorkerId.put(
@@ -130,6 +142,9 @@ final class PlacementWriter {
                         .filter(id -> !assignedIds.contains(id))
                         .toList();
                 if (targetIds.stream().allMatch(id -> remainingBytesByWorkerId.getOrDefault(id, 0L) >= copyBytes)) {
+                    if (!admitCopy.test(entry, targetIds)) {
+                        return assignedIds;
+                    }
                     targetIds.forEach(id -> remainingBytesByWorkerId.merge(id, -copyBytes, Long::sum));
                     return workerIds;
                 }
@@ -220,6 +235,19 @@ final class PlacementWriter {
 
     /** Moves the files as a placement on the eligible workers says, and publishes any change. */
     private void reassignFiles(
+            CatalogChange change,
+            UnaryOperator<Set<String>> updateDrainedIds,
+            Function<CopySets, Placement> createPlacement)
+            throws IOException {
+        reassignmentCount.incrementAndGet();
+        try {
+            commitReassignment(change, updateDrainedIds, createPlacement);
+        } finally {
+            reassignmentCount.decrementAndGet();
+        }
+    }
+
+    private void commitReassignment(
             CatalogChange change,
             UnaryOperator<Set<String>> updateDrainedIds,
             Function<CopySets, Placement> createPlacement)

@@ -22,6 +22,7 @@ import dev.zaffre.storage.manifest.MetadataCodec;
 import dev.zaffre.storage.manifest.Partitions;
 import dev.zaffre.storage.manifest.SchemaMerger;
 import dev.zaffre.storage.manifest.StatisticsUnion;
+import dev.zaffre.storage.manifest.StorageDirectory;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetFile;
 import dev.zaffre.storage.parquet.ParquetLayout;
@@ -175,9 +176,14 @@ record SourceFile(
     void writeContent(FileChannel target) throws IOException {
         try (FileChannel source = FileChannel.open(path)) {
             while (target.position() < file().size()) {
-                if (source.transferTo(target.position(), file().size() - target.position(), target) == 0) {
+                if (source.transferTo(
+                                target.position(),
+                                Math.min(file().size() - target.position(), StorageDirectory.SYNC_INTERVAL_BYTES),
+                                target)
+                        == 0) {
                     throw new IOException(path + " was truncated during the import");
                 }
+                StorageDirectory.syncAtInterval(target);
             }
         }
     }

@@ -35,12 +35,12 @@ public final class StorageSettings {
             "storage.restore_delay", "How long a worker is absent before other workers copy its files.", "1m");
     public static final Setting<Duration> DISK_TIMEOUT = Setting.ofDuration(
             "storage.disk_timeout",
-            "How long a worker's disk may return errors, or complete no read, before the worker counts as lost. A write may take twice as long.",
+            "How long a node's disk may complete no read or write, or a worker's may return errors, before the node's health check fails. After slow writes, one may take twice as long.",
             "10s");
 
     public static final Setting<Long> REPAIR_RATE = Setting.ofSize(
             "storage.repair_rate",
-            "The most bytes a second that a serving worker copies to restore lost replicas. Default: 8MB for each core.",
+            "The most bytes a second that a serving worker copies to restore lost replicas, or to give files a second rack. Default: 8MB for each core.",
             configuration -> (8L << 20) * configuration.get(NodeSettings.CPU_COUNT));
     public static final Setting<Duration> REPORT_INTERVAL = Setting.ofDuration(
             "storage.report_interval",

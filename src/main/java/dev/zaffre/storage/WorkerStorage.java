@@ -53,7 +53,7 @@ public final class WorkerStorage implements AutoCloseable {
         StorageDirectory directory = new StorageDirectory(nodeDirectory);
         try {
             catalog = NodeCatalog.start(options, new BlockingHandlers(transport, executor), directory, false);
-            disk = new DiskMonitor(directory, configuration.get(StorageSettings.DISK_TIMEOUT));
+            disk = catalog.createDiskMonitor(options, directory);
             reconciler = new Reconciler(
                     transport,
                     catalog.service().getNode(),

@@ -5,6 +5,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.DiskOperations;
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Append;
 import dev.zaffre.storage.TableAdministration.Source;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients, workers and racks disappear around a table change. */
 class CommitSafetyTest {
@@ -157,12 +157,55 @@ class CommitSafetyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The repair of racks copies at full speed", withExceptions = AssertionError.class)
+    void theChangesOfACoordinatorWithAStalledDiskFailUntilItRecovers() throws IOException {
+        cluster.setSetting("storage.disk_timeout", "3s");
+        cluster.startCoordinator(WRITER);
+        cluster.setSetting("storage.disk_timeout", "10s");
+        cluster.startWorker("worker-0");
+        TableChange change = new TableChange(Action.ADD, "t", writeSource(1, 1));
+        Path tables = cluster.getNodeDirectory(WRITER).resolve("tables");
+
+        try (Transport client = TestNodes.startTransport("client")) {
+            CompletableFuture<?> pending =
+                    runUntilProbe(client, new CompletableFuture<>(), TableAdministration.CHANGE_TABLE, change);
+            DiskOperations.READS.trackCall(tables, () -> {
+                assertThatThrownBy(pending::join).hasMessageContainingAll("may take effect", "has stalled");
+                return assertThatThrownBy(() -> cluster.changeTable(WRITER, change))
+                        .hasMessageContaining("has stalled")
+                        .hasMessageNotContaining("may take effect");
+            });
+        }
+
+        waitUntil("the disk has recovered", () -> !cluster.getWriter().hasOwnDiskStalled());
+        cluster.changeTable(WRITER, change);
+    }
+
+    @Test
+    void aRackRepairThatWaitsForItsRateDoesNotDelayADrain() {
+        cluster.setSetting("node.rack", "a");
+        cluster.startNodes(2);
+        addTable("t", writeSource(1, 2));
+        cluster.startWorker("worker-2");
+        cluster.setSetting("node.rack", "b");
+        cluster.setSetting("storage.repair_rate", "1B");
+        cluster.startWorker("worker-3");
+        waitForVoterCount(5);
+
+        waitUntil(
+                "the drain has ended",
+                () -> cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange("worker-2"))
+                                .queryCount()
+                        == 0);
+
+        assertThat(countCopies("worker-3")).isZero();
+    }
+
+    @Test
     void theCopiesToASecondRackAreLimitedByTheRepairRate() throws IOException {
         cluster.setSetting("node.rack", "a");
         cluster.startNodes(2);
         addTable("t", writeSource(1, 2));
-        Duration minimumDuration = Duration.ofSeconds(25);
+        Duration minimumDuration = Duration.ofSeconds(3);
         long fileSize = Files.size(cluster.listFiles("worker-0", ".parquet").getFirst());
         cluster.setSetting("node.rack", "b");
         cluster.setSetting("storage.repair_rate", fileSize / minimumDuration.toSeconds() + "B");

@@ -147,7 +147,7 @@ class NodeIdentityTest {
 
     private static void sendEmptyReport(Transport worker, NodeAddress coordinator) {
         StorageMessages.Report report = new StorageMessages.Report(
-                worker.getAddress(), "", null, Set.of(), Set.of(), Set.of(), Set.of(), false, Long.MAX_VALUE);
+                worker.getAddress(), "", null, Set.of(), Set.of(), Set.of(), Set.of(), false, Long.MAX_VALUE, 0);
         worker.connect(coordinator)
                 .call(StorageMessages.REPORT, report, Duration.ofSeconds(30))
                 .join();

@@ -159,7 +159,9 @@ class ReplicationTest {
         restartWorker("worker-0");
         cluster.stopNode("worker-1");
         for (Path path : cluster.listFiles("worker-1", "")) {
-            flipBit(path);
+            if (Files.size(path) > 0) {
+                flipBit(path);
+            }
         }
         restartWorker("worker-1");
         cluster.stopNode("worker-2");

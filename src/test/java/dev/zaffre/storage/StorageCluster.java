@@ -196,7 +196,8 @@ final class StorageCluster implements AutoCloseable {
                                 Set.of(),
                                 Set.of(),
                                 false,
-                                availableBytes),
+                                availableBytes,
+                                0),
                         Duration.ofSeconds(30))
                 .join();
         return transport;

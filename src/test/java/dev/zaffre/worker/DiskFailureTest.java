@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DiskFailureTest {
@@ -135,7 +135,6 @@ class DiskFailureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The probe detects only missing data files", withExceptions = AssertionError.class)
     void deletedManifestsAreRestoredWithTheCopies() throws IOException {
         List<Path> manifests = MoreFiles.listFiles(
                         cluster.getDirectory("worker-0").resolve("tables"))
@@ -152,6 +151,20 @@ class DiskFailureTest {
     }
 
     @Test
+    void runningNodesRestoreTheirDeletedMetadata() throws IOException {
+        List<Path> paths = new ArrayList<>();
+        for (String nodeId : List.of(TestCluster.COORDINATOR, "worker-0")) {
+            paths.addAll(MoreFiles.listFiles(cluster.getDirectory(nodeId).resolve("tables")));
+        }
+        paths.removeIf(path -> !path.toString().matches(".*(/catalog|\\.manifest|\\.index)"));
+        for (Path path : paths) {
+            Files.delete(path);
+        }
+
+        Polling.waitUntil("the metadata is restored", () -> paths.stream().allMatch(Files::exists));
+    }
+
+    @Test
     void copyThatCannotBeOpenedIsReplacedAndItsWorkerIsHealthy() throws IOException {
         Path copy = listCopies("worker-0").getFirst();
         Files.move(Files.createSymbolicLink(root.resolve("link"), copy), copy, StandardCopyOption.ATOMIC_MOVE);
@@ -161,7 +174,6 @@ class DiskFailureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The disk of a coordinator is not monitored", withExceptions = AssertionError.class)
     void coordinatorWithAStalledDiskIsUnhealthy() throws IOException {
         Path coordinatorTables = cluster.getDirectory(TestCluster.COORDINATOR).resolve("tables");
         Path workerTables = cluster.getDirectory("worker-0").resolve("tables");

@@ -5,6 +5,7 @@ import dev.zaffre.catalog.StoredGroup;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -55,7 +56,14 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
         if (directory.getFreeBytes() < bytes.length) {
             GarbageCollector.evictHistories(directory);
         }
-        directory.writeBytes(StorageDirectory.CATALOG_NAME, bytes);
+        try {
+            directory.writeBytes(StorageDirectory.CATALOG_NAME, bytes);
+        } catch (FileSystemException _) {
+            // A lack of inodes shows only when a file is created.
+            GarbageCollector.evictHistories(directory);
+            directory.writeBytes(StorageDirectory.CATALOG_NAME, bytes);
+        }
+        directory.reserveInodes();
     }
 
     @Override

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StorageDirectory {
     public static final String CATALOG_NAME = "catalog";
+    public static final int SYNC_INTERVAL_BYTES = 16 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageDirectory.class);
 
@@ -47,6 +48,7 @@ public final class StorageDirectory {
     private static final Pattern VALID_NAME = Pattern.compile("[0-9a-z][0-9a-z.]*");
 
     private final Path root;
+    private final InodeReserve inodes;
     private final AtomicLong pendingCopyBytes = new AtomicLong();
 
     /** By name, the content of the files that {@link #evictFile} has removed from the disk. */
@@ -62,6 +64,7 @@ public final class StorageDirectory {
 
     public StorageDirectory(Path nodeDirectory) {
         root = nodeDirectory.toAbsolutePath().resolve("tables");
+        inodes = new InodeReserve(root);
     }
 
     public static String getBlobName(String blobId) {
@@ -81,6 +84,13 @@ public final class StorageDirectory {
         return Optional.of(name)
                 .filter(DATA_OR_INDEX_NAME.asMatchPredicate())
                 .map(_ -> HexFormat.fromHexDigitsToLong(name, 0, 16));
+    }
+
+    /** Syncs a copy at each multiple of {@link #SYNC_INTERVAL_BYTES}, because one long sync would look like a stall. */
+    public static void syncAtInterval(FileChannel channel) throws IOException {
+        if (channel.position() % SYNC_INTERVAL_BYTES == 0) {
+            syncChannel(channel);
+        }
     }
 
     public Path getRoot() {
@@ -164,6 +174,8 @@ public final class StorageDirectory {
         long pendingBytes = pendingCopyBytes.addAndGet(byteCount);
         try {
             DiskReserve.requireSpace(PrivateDirectories.createDirectory(root), pendingBytes);
+            requireRecordedDevice();
+            inodes.createPlaceholders();
             writeFile(getDataName(index.file().id()), content);
             writeBytes(getIndexName(index.file().id()), indexBytes);
         } finally {
@@ -246,6 +258,15 @@ public final class StorageDirectory {
         evictedFiles.remove(name);
     }
 
+    /** Moves free inodes to the {@link InodeReserve}, as far as there are any. */
+    void reserveInodes() {
+        try {
+            inodes.createPlaceholders();
+        } catch (IOException e) {
+            LOGGER.debug("Cannot reserve inodes in {}", root, e);
+        }
+    }
+
     long getFreeBytes() {
         return root.toFile().getUsableSpace();
     }
@@ -272,22 +293,31 @@ public final class StorageDirectory {
         requireRecordedDevice();
         Path temporary = PrivateDirectories.createDirectory(root).resolve(UUID.randomUUID() + TEMPORARY_SUFFIX);
         try {
-            try (FileChannel channel =
-                    FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            inodes.createFile(temporary, countUsablePlaceholders(name));
+            try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
                 content.writeContent(channel);
-                channel.force(true);
+                syncChannel(channel);
             }
             Files.move(temporary, resolve(name), StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporary);
         }
         syncDirectory(root);
+        DiskOperations.SYNCS.recordProgress();
         if (!isRootDurable) {
             syncDirectory(root.resolve(".."));
             isRootDurable = true;
         }
         // An unmount may have followed the first check.
         requireRecordedDevice();
+    }
+
+    /** Only the catalog may use the whole {@link InodeReserve}, because its write frees the inode of its last version. */
+    private static int countUsablePlaceholders(String name) {
+        if (name.equals(CATALOG_NAME)) {
+            return InodeReserve.PLACEHOLDER_COUNT;
+        }
+        return parseFileId(name).isPresent() ? 0 : InodeReserve.PLACEHOLDER_COUNT / 2;
     }
 
     /** Returns the device of {@code path}, or of its nearest existing ancestor. */
@@ -302,6 +332,10 @@ public final class StorageDirectory {
         try (FileChannel channel = FileChannel.open(directory)) {
             channel.force(true);
         }
+    }
+
+    private static void syncChannel(FileChannel channel) throws IOException {
+        channel.force(true);
         DiskOperations.SYNCS.recordProgress();
     }
 }

@@ -74,6 +74,11 @@ public final class BlobStore {
         return readableIds.stream().collect(Collectors.toUnmodifiableSet());
     }
 
+    /** Makes the blobs whose files were deleted count as missing, so that they are copied again. */
+    public void withdrawDeletedBlobs() {
+        blobIds.removeIf(id -> Files.notExists(directory.resolve(StorageDirectory.getBlobName(id))));
+    }
+
     /** A blob that cannot be read counts as missing from then on. */
     public byte[] readBlob(String blobId) throws IOException {
         byte[] unwritten = unwrittenBlobs.get(blobId);

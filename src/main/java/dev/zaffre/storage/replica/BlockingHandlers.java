@@ -8,11 +8,14 @@ import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Registers request handlers that block for the disk or for other nodes, and so run on {@code executor}. */
-public record BlockingHandlers(Transport transport, Executor executor) {
+public record BlockingHandlers(Transport transport, Executor executor, StallGuard stallGuard) {
+    public BlockingHandlers(Transport transport, Executor executor) {
+        this(transport, executor, new StallGuard(() -> {}));
+    }
+
     /** Handles one request. */
     public interface Handler<H, R> {
         R handleRequest(Connection connection, H request) throws IOException;
@@ -23,7 +26,7 @@ public record BlockingHandlers(Transport transport, Executor executor) {
         transport.registerHandler(
                 type,
                 (connection, request, _) ->
-                        CompletableFuture.supplyAsync(() -> callHandler(handler, connection, request), executor));
+                        stallGuard.submitTask(() -> callHandler(handler, connection, request), executor));
     }
 
     private <H, R> Response<R> callHandler(Handler<H, R> handler, Connection connection, H request) {

@@ -15,7 +15,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Withdraws the copies that stay missing or unreadable on a working disk, so that they are replaced. */
+/** Withdraws the copies that stay missing or unreadable on a working disk, so that they are replaced, and restores missing indexes. */
 final class CopyProbe {
     private final StorageDirectory directory;
     private final FileStore files;
@@ -38,6 +38,8 @@ final class CopyProbe {
         for (long fileId : heldFileIds) {
             if (!usablePaths.contains(directory.resolve(StorageDirectory.getDataName(fileId)))) {
                 failureCounts.put(fileId, failureCountsByFileId.getOrDefault(fileId, 0) + 1);
+            } else if (!usablePaths.contains(directory.resolve(StorageDirectory.getIndexName(fileId)))) {
+                DiskOperations.SYNCS.trackCall(directory.getRoot(), () -> files.tryRestoreIndex(fileId));
             }
         }
         Set<Long> lostFileIds = Set.copyOf(Maps.filterValues(failureCounts, count -> count > maxFailureCount)

@@ -16,11 +16,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that the disk of a worker's table files keeps failing, has stalled or is unmounted, and that it has recovered. Its probe needs
+ * Detects that the disk of a node's table files keeps failing, has stalled or is unmounted, and that it has recovered. Its probe needs
  * no space, because a full disk still serves its files.
  */
 public final class DiskMonitor implements AutoCloseable {
@@ -48,6 +49,8 @@ public final class DiskMonitor implements AutoCloseable {
 
     private final AtomicInteger failedProbeCount = new AtomicInteger();
     private final AtomicBoolean hasCopyFailed = new AtomicBoolean();
+    private volatile Runnable metadataProbe = () -> {};
+    private volatile @Nullable CopyProbe copyProbe;
     private volatile boolean isUnwritable;
     private volatile boolean isSyncStalled;
     private volatile State state = State.WORKING;
@@ -55,18 +58,27 @@ public final class DiskMonitor implements AutoCloseable {
     /** Cached, because a report must not wait for the disk. */
     private volatile long availableBytes;
 
-    /** A sync may take twice {@code timeout}, because it also waits for the writes of other processes. */
+    /** After slow syncs, one may take twice {@code timeout}, because it also waits for the writes of other processes. */
     public DiskMonitor(StorageDirectory directory, Duration timeout) throws IOException {
         this.directory = directory;
         this.timeout = timeout;
         directory.recordDevice();
         availableBytes = directory.getAvailableBytes();
         reads = new StallDetector(DiskOperations.READS, directory.getRoot(), TICKS_PER_TIMEOUT);
-        syncs = new StallDetector(DiskOperations.SYNCS, directory.getRoot(), 2 * TICKS_PER_TIMEOUT);
+        syncs = new StallDetector(DiskOperations.SYNCS, directory.getRoot(), TICKS_PER_TIMEOUT, 2 * TICKS_PER_TIMEOUT);
     }
 
     public boolean hasFailed() {
         return state != State.WORKING;
+    }
+
+    public boolean hasStalled() {
+        return isSyncStalled || state == State.READS_STALLED;
+    }
+
+    /** {@code probe} runs with each probe that finds the disk mounted and writable. */
+    public void setMetadataProbe(Runnable probe) {
+        metadataProbe = probe;
     }
 
     @Override
@@ -88,13 +100,17 @@ public final class DiskMonitor implements AutoCloseable {
         hasCopyFailed.set(true);
     }
 
-    /** {@code failureListener} runs at each change to another state than WORKING. */
+    /** Like {@link #start(Runnable)}, and also probes the copies of {@code files}. */
     void start(FileStore files, Runnable failureListener) {
+        copyProbe = new CopyProbe(directory, files, PROBES_PER_TIMEOUT);
+        start(failureListener);
+    }
+
+    /** {@code failureListener} runs when a stall begins, and at each change to another state than WORKING. */
+    public void start(Runnable failureListener) {
         ScratchDirectories.addStallCondition(getNodeDirectory(), () -> isSyncStalled);
-        CopyProbe copies = new CopyProbe(directory, files, PROBES_PER_TIMEOUT);
         Duration tick = Duration.ofMillis(Math.max(1, timeout.toMillis() / TICKS_PER_TIMEOUT));
-        Timers.scheduleRepeatedly(
-                executor, tick.multipliedBy(TICKS_PER_TIMEOUT / PROBES_PER_TIMEOUT), () -> probeDisk(copies));
+        Timers.scheduleRepeatedly(executor, tick.multipliedBy(TICKS_PER_TIMEOUT / PROBES_PER_TIMEOUT), this::probeDisk);
         Timers.scheduleRepeatedly(executor, tick, () -> updateState(failureListener));
     }
 
@@ -104,18 +120,19 @@ public final class DiskMonitor implements AutoCloseable {
 
     private void updateState(Runnable failureListener) {
         State previous = state;
+        boolean hadStalled = hasStalled();
         isSyncStalled = syncs.detectStall();
         State probedState = isSyncStalled || failedProbeCount.get() > PROBES_PER_TIMEOUT ? State.FAILED : State.WORKING;
         state = reads.detectStall() ? State.READS_STALLED : probedState;
         if (state != previous) {
             LOGGER.warn("The state of the disk of {} has changed from {} to {}", directory, previous, state);
-            if (hasFailed()) {
-                failureListener.run();
-            }
+        }
+        if ((hasFailed() && state != previous) || (hasStalled() && !hadStalled)) {
+            failureListener.run();
         }
     }
 
-    private void probeDisk(CopyProbe copies) {
+    private void probeDisk() {
         long freeBytes = directory.getAvailableBytes();
         if (freeBytes > 0 && (hasCopyFailed.getAndSet(false) || isUnwritable)) {
             isUnwritable = !tryCreateFile();
@@ -123,7 +140,14 @@ public final class DiskMonitor implements AutoCloseable {
         availableBytes = isUnwritable ? 0 : freeBytes;
         try {
             DiskOperations.SYNCS.trackCall(directory.getRoot(), this::syncDirectory);
-            copies.probeCopies();
+            DiskOperations.SYNCS.trackCall(directory.getRoot(), () -> {
+                metadataProbe.run();
+                return true;
+            });
+            CopyProbe copies = copyProbe;
+            if (copies != null) {
+                copies.probeCopies();
+            }
             failedProbeCount.set(0);
         } catch (IOException e) {
             if (failedProbeCount.incrementAndGet() == 1 && !executor.isShutdown()) {

@@ -147,6 +147,7 @@ public final class FileStore {
                 bytes.writerIndex(bytes.readerIndex() + Math.clamp(file.size() - offset, 0, bytes.readableBytes()));
                 file.verifyBlocks(offset, Payloads.asSegment(bytes));
                 FileChannels.writeFully(channel, bytes.nioBuffer());
+                StorageDirectory.syncAtInterval(channel);
                 long minimumNanos = (long) (1e9 * (double) channel.size() / (double) bytesPerSecond);
                 LockSupport.parkNanos(startNanos + minimumNanos - System.nanoTime());
             });
@@ -155,6 +156,17 @@ public final class FileStore {
             }
         });
         LOGGER.info("Copied {} from {}", file.name(), source);
+    }
+
+    /** Writes the missing index of a held copy again. If it is not cached, the copy is withdrawn. */
+    boolean tryRestoreIndex(long fileId) {
+        try {
+            getFile(fileId).restoreIndex(directory);
+            return true;
+        } catch (ZaffreException e) {
+            LOGGER.debug("Cannot restore {}", StorageDirectory.getIndexName(fileId), e);
+            return false;
+        }
     }
 
     void withdrawFiles(Set<Long> fileIds, IOException cause) {

@@ -197,7 +197,8 @@ public final class Reconciler {
                 removedFileIds,
                 files.listDamagedFileIds(),
                 disk.hasFailed(),
-                disk.getAvailableBytes());
+                disk.getAvailableBytes(),
+                repairRate);
     }
 
     private void runRounds(Duration roundInterval) {

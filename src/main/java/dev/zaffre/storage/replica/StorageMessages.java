@@ -9,6 +9,7 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class StorageMessages {
      * @param addedFileIds the files that it holds and did not at its previous report on this connection
      * @param damagedFileIds files that occupy its disk but that it does not serve
      * @param availableBytes the space for further copies
+     * @param repairRate its {@code storage.repair_rate}, or 0 from an earlier release
      */
     public record Report(
             NodeAddress address,
@@ -56,7 +58,8 @@ public final class StorageMessages {
             Set<Long> removedFileIds,
             Set<Long> damagedFileIds,
             boolean hasDiskFailed,
-            long availableBytes) {}
+            long availableBytes,
+            @Ignorable long repairRate) {}
 
     /**
      * One coordinator's view.

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import dev.zaffre.catalog.CatalogVersion;
+import dev.zaffre.catalog.StoredGroup;
+import dev.zaffre.catalog.VoterGroup;
 import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskReserveTest {
     @TempDir
@@ -46,9 +50,7 @@ class DiskReserveTest {
     }
 
     /** The child process holds a private mount namespace until its standard input is closed. */
-    @Test
-    @ExpectedToFail(value = "The reserve has bytes but no inodes", withExceptions = AssertionError.class)
-    void copiesLeaveAnInodeForTheCatalog() throws IOException {
+    private void runWithFewInodes(ThrowingConsumer<StorageDirectory> test) throws IOException {
         String script =
                 "unshare -Urm sh -c 'mount -t tmpfs -o size=16m,nr_inodes=64 tmpfs \"$0\" && echo $$ && cat' \"$0\"";
         Process process = new ProcessBuilder("sh", "-c", script, root.toString()).start();
@@ -56,7 +58,35 @@ class DiskReserveTest {
                 var _ = process.getOutputStream()) {
             String pid = output.readLine();
             assumeThat(pid).as("the pid in a private mount namespace").isNotNull();
-            StorageDirectory directory = new StorageDirectory(Path.of("/proc/" + pid + "/root" + root));
+            test.accept(new StorageDirectory(Path.of("/proc/" + pid + "/root" + root)));
+        }
+    }
+
+    @Test
+    void aDiskWithoutInodesOrAReserveStoresTheCatalog() throws IOException {
+        runWithFewInodes(directory -> {
+            GarbageCollector.ofDataFiles(directory).recordHistory(7, Set.of());
+            Files.createFile(directory.resolve(StorageDirectory.CATALOG_NAME));
+            assertThatThrownBy(() -> {
+                        for (long fileId = 0; fileId < 64; fileId++) {
+                            Files.createFile(directory.resolve(StorageDirectory.getDataName(fileId)));
+                        }
+                    })
+                    .hasMessageContaining("No space left on device");
+            CatalogFile file = new CatalogFile(directory);
+
+            for (long historyId = 0; historyId < 3; historyId++) {
+                StoredGroup stored =
+                        new StoredGroup(VoterGroup.createFirst(1, historyId, List.of(), CatalogVersion.EMPTY), null);
+                file.writeGroup(stored);
+                assertThat(file.readGroup()).isEqualTo(stored);
+            }
+        });
+    }
+
+    @Test
+    void copiesLeaveAnInodeForTheCatalog() throws IOException {
+        runWithFewInodes(directory -> {
             assertThatThrownBy(() -> {
                         for (long fileId = 0; fileId < 64; fileId++) {
                             directory.writeCopy(createIndex(fileId, 0), _ -> {});
@@ -66,7 +96,7 @@ class DiskReserveTest {
 
             assertThatCode(() -> directory.writeBytes(StorageDirectory.CATALOG_NAME, new byte[1]))
                     .doesNotThrowAnyException();
-        }
+        });
     }
 
     private static FileIndex createIndex(long fileId, long size) {

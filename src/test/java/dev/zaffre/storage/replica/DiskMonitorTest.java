@@ -13,14 +13,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskMonitorTest {
     private static final int TIME_SCALE = 50;
     private static final Duration MAX_CHANGE_DELAY = Duration.ofSeconds(15);
 
     @Test
-    @ExpectedToFail(value = "A sync may take twice storage.disk_timeout", withExceptions = AssertionError.class)
     void aFrozenDiskIsDetectedWithinTheDelayThatChangesPermit(@TempDir Path root) throws IOException {
         StorageDirectory directory = new StorageDirectory(root);
         FileStore files = new FileStore(directory, _ -> {}, () -> {});

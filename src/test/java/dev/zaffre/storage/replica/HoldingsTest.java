@@ -40,6 +40,7 @@ class HoldingsTest {
                         Set.of(),
                         Set.of(),
                         hasDiskFailed,
-                        Long.MAX_VALUE));
+                        Long.MAX_VALUE,
+                        0));
     }
 }

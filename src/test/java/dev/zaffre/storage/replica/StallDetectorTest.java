@@ -34,6 +34,17 @@ class StallDetectorTest {
     }
 
     @Test
+    void aSlowCallThatCompletesExtendsTheTimeoutForATime() throws IOException {
+        StallDetector adaptive = new StallDetector(operations, DIRECTORY, 10, 20);
+        DiskOperations.Call<Boolean> longCall = () -> IntStream.range(0, 15).anyMatch(_ -> adaptive.detectStall());
+        operations.trackCall(DIRECTORY, () -> IntStream.range(0, 5).anyMatch(_ -> adaptive.detectStall()));
+
+        assertThat(operations.trackCall(DIRECTORY, longCall)).isFalse();
+        assertThat(IntStream.range(0, 11).anyMatch(_ -> adaptive.detectStall())).isFalse();
+        assertThat(operations.trackCall(DIRECTORY, longCall)).isTrue();
+    }
+
+    @Test
     void consecutiveSlowCallsAreNoStall() throws IOException {
         for (int callIndex = 0; callIndex < 10; callIndex++) {
             boolean hasStalled = operations.trackCall(
