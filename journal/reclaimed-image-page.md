@@ -12,10 +12,30 @@ without the process knowing.
 **Fix.** A load copies the section into anonymous memory and verifies the copy. That covers query-scoped sections, which were already
 charged as query memory, and shared ones up to the images' share of `worker.cache_limit`.
 
-**Still open.** Sections beyond that share stay mapped, because copying them would end the worker for lack of memory. So do the files of
-large window partitions and of image builds. `mlock` has the same problem, and a default limit of 8 MB. Verifying a section after each major
-fault would read all of it for every batch under memory pressure. These alternatives were not implemented.
-
 **Cost.** One copy and one more checksum pass for each load; not measured.
 
-**Test.** `LoadedSectionTest`, in which the open case is expected to fail.
+## Files that stay mapped
+
+Sections beyond that share stay mapped, as do the files of large windows, partitioned joins and image builds. With two pages of each
+mapped file zeroed under a running worker, a join lost 1,372 of 4M rows and a window gave wrong ranks. Both queries are now retried, and right.
+
+| file | verification |
+| --- | --- |
+| A mapped section | Each reader loads its words or copies its strings, and then verifies their 256-byte blocks (`BlockChecksums`) |
+| A section that is being written | Up to 16 MB, it is written in anonymous memory. A larger one is written twice, at different offsets, and the hashes must agree |
+| The staged rows of a build or a partitioned join | A frame is copied before it is verified. Symbol tables had no checksum, and now stay in memory |
+| A window's rows and states | Each 4 KB block is verified before and after its reads (`MappedBuffer`), and the output is a copy |
+| A spill file | A frame must have the checksum that was written at its position. Any intact frame was accepted |
+
+Segments, derived chunks, metadata, saved images and the spool were already read into memory and verified there.
+
+**Options that lost.** `mlock` and copies need the memory that is missing. The count of major faults names no page, and misses a page that
+another thread has faulted in. A `userfaultfd` handler in Java would deadlock with a safepoint, which the faulting thread cannot reach.
+
+**Limit.** A read and its verification are separate accesses within one batch. A fault is missed only if the kernel reclaims the page
+between them, just after its use, and the disk returns the wrong bytes once and the right ones next.
+
+**Cost.** @COST@ Sections above 16 MB are encoded twice. The checksums take 1.6% of a mapped section and
+0.1% of a window's files, outside the memory limits.
+
+**Tests.** `LoadedSectionTest`, `MappedSectionTest`, `MappedWindowTest` and `SpillFileTest.intactFrameAtAnotherPositionIsDataCorrupt`.

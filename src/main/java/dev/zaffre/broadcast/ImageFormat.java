@@ -32,14 +32,19 @@ record ImageFormat(Path directory, LongAdder loadCount) implements SectionFormat
     public SectionFile applyPatch(SectionId id, Buffer base, Buffer patch, MemoryContext memory) {
         Type type = id.type();
         if (type != null) {
-            return writeFile(
+            return writePatchedFile(
                     new ColumnPatch(new ColumnSection(base, type, memory), patch, type, memory).createColumnWriter());
         }
         KeyIndex baseIndex = new KeyIndex(base, requireNonNull(id.patch()).baseHash());
-        return writeFile(new IndexPatch(baseIndex, patch).createIndexWriter(memory));
+        return writePatchedFile(new IndexPatch(baseIndex, patch).createIndexWriter(memory));
     }
 
     SectionFile writeFile(SectionWriter writer) {
+        return SectionFile.writeVerified(directory, writer.getMaxSize(), writer::write);
+    }
+
+    /** The loader verifies a patched section by its hash. */
+    private SectionFile writePatchedFile(SectionWriter writer) {
         return SectionFile.write(directory, writer.getMaxSize(), writer::write);
     }
 }

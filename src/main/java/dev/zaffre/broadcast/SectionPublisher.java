@@ -94,7 +94,7 @@ final class SectionPublisher implements AutoCloseable {
         if (base == null && order == null) {
             return addSection(name, type, file);
         }
-        NumberedColumn column = new NumberedColumn(file.getBuffer(), type, order, memory);
+        NumberedColumn column = new NumberedColumn(file.getVerifiedBuffer(), type, order, memory);
         SectionId patchedId = base == null ? null : tryPatchColumn(base, type, column);
         return patchedId != null
                 ? patchedId
@@ -119,7 +119,7 @@ final class SectionPublisher implements AutoCloseable {
             return null;
         }
         SectionFile patchFile = writeFile(IndexPatch.compareKeys(baseIndex, table, request.keys()));
-        IndexPatch patch = new IndexPatch(baseIndex, patchFile.getBuffer());
+        IndexPatch patch = new IndexPatch(baseIndex, patchFile.getVerifiedBuffer());
         if (patch.hasTooManyDeadNumbers(table.getRowCount())) {
             return null;
         }
@@ -142,8 +142,8 @@ final class SectionPublisher implements AutoCloseable {
             return addUnchangedSection(base.getId());
         }
         SectionFile patchFile = writeFile(patchWriter);
-        SectionFile file =
-                writeFile(new ColumnPatch(baseColumn, patchFile.getBuffer(), type, memory).createColumnWriter());
+        SectionFile file = writeFile(
+                new ColumnPatch(baseColumn, patchFile.getVerifiedBuffer(), type, memory).createColumnWriter());
         return addPatchedSection(base.getId(), patchFile, file);
     }
 
@@ -156,7 +156,7 @@ final class SectionPublisher implements AutoCloseable {
         RowOrder rowOrder = new RowOrder(
                 keyIndex.getRowCount(),
                 writeFile(RowOrder.createWriter(keyIndex, table, request.keys()))
-                        .getBuffer());
+                        .getVerifiedBuffer());
         return rowOrder.isIdentity() ? null : rowOrder;
     }
 
@@ -225,6 +225,6 @@ final class SectionPublisher implements AutoCloseable {
     }
 
     private static KeyIndex openIndex(SectionFile file) {
-        return new KeyIndex(file.getBuffer(), file.getContentHash());
+        return new KeyIndex(file.getVerifiedBuffer(), file.getContentHash());
     }
 }

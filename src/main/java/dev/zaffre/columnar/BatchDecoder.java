@@ -48,9 +48,13 @@ public final class BatchDecoder {
 
     /** Throws DATA_CORRUPT if the frame differs from what was encoded. Call it on frames from a disk or a socket. */
     public static void verifyChecksum(Buffer frame) {
+        verifyChecksum(frame, getChecksum(frame));
+    }
+
+    /** Also refuses an intact frame without {@code expectedChecksum}, as a disk returns after a lost or misdirected write. */
+    public static void verifyChecksum(Buffer frame, int expectedChecksum) {
         int actualChecksum = FrameFormat.computeChecksum(frame, getCheckedSize(frame));
-        int expectedChecksum = getChecksum(frame);
-        if (actualChecksum != expectedChecksum) {
+        if (actualChecksum != expectedChecksum || getChecksum(frame) != expectedChecksum) {
             throw createCorruptionError("checksum is %08x, expected %08x".formatted(actualChecksum, expectedChecksum));
         }
     }

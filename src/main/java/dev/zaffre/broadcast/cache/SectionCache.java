@@ -333,7 +333,7 @@ public final class SectionCache implements AutoCloseable {
         try {
             SectionFile file = loader.fetchFile(section, origin);
             Buffer content =
-                    view.copy() == null ? file.getBuffer() : view.copy().loadContent(file);
+                    view.copy() == null ? file.getVerifiedBuffer() : view.copy().loadContent(file);
             view.future().complete(format.openSection(section.id, content, view.memory()));
             closeViewIfUnused(section);
         } catch (IOException | RuntimeException | Error e) {

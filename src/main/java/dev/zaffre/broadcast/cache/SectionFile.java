@@ -3,14 +3,17 @@ package dev.zaffre.broadcast.cache;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.broadcast.image.Throttle;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,10 +22,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file of one section, mapped for as long as it exists. One thread fills each stripe in order, and others may
@@ -30,6 +36,15 @@ import java.util.function.ToLongFunction;
  * under a running join, and its disk space is freed when it is closed or the process ends.
  */
 public final class SectionFile implements AutoCloseable {
+    /** Each random access to a mapped section verifies a block of this size. */
+    private static final int BLOCK_SIZE_LOG2 = 8;
+
+    /** A section up to this size is written in anonymous memory, and then copied to its file. */
+    private static final long MAX_BUFFERED_SIZE = 16 << 20;
+
+    /** Shifts the first of two writes, so that one bad disk block cannot damage both in the same way. */
+    private static final long FIRST_WRITE_OFFSET = 4096;
+
     private final Path directory;
 
     private final MemorySegment mapping;
@@ -50,6 +65,8 @@ public final class SectionFile implements AutoCloseable {
     private final Map<Integer, CompletableFuture<?>> downloadsByStripe = new HashMap<>();
 
     private volatile boolean closed;
+
+    private final AtomicReference<@Nullable BlockChecksums> blockChecksums = new AtomicReference<>();
 
     private SectionFile(Path directory, Path path, long size) throws IOException {
         this.directory = directory;
@@ -100,6 +117,33 @@ public final class SectionFile implements AutoCloseable {
         }
     }
 
+    /**
+     * As {@link #write}, for a section whose hash is not known. A page may be reclaimed and read back wrong before the checksums
+     * are computed, so {@code writer} runs twice if the section is large, and must give the same bytes.
+     */
+    public static SectionFile writeVerified(Path directory, long maxSize, ToLongFunction<Buffer> writer) {
+        if (maxSize > MAX_BUFFERED_SIZE) {
+            long[] hash = new long[1];
+            write(directory, FIRST_WRITE_OFFSET + maxSize, target -> {
+                        Buffer section = target.slice(FIRST_WRITE_OFFSET, maxSize);
+                        hash[0] = Chunks.hashContent(
+                                section.slice(0, writer.applyAsLong(section)).asSegment());
+                        return 0;
+                    })
+                    .close();
+            return write(directory, maxSize, writer).requireContentHash(hash[0]);
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            Buffer buffer = new Buffer(arena.allocate(maxSize + Buffer.PADDING).address(), maxSize);
+            MemorySegment section = buffer.slice(0, writer.applyAsLong(buffer)).asSegment();
+            return write(
+                            directory,
+                            section.byteSize(),
+                            target -> target.asSegment().copyFrom(section).byteSize())
+                    .requireContentHash(Chunks.hashContent(section));
+        }
+    }
+
     /** Reports an I/O error, or the InternalError by which the JVM reports a failed access to a mapped page. */
     public static ZaffreException createDiskException(Path directory, Throwable cause) {
         return new ZaffreException(
@@ -110,6 +154,27 @@ public final class SectionFile implements AutoCloseable {
 
     public Buffer getBuffer() {
         return new Buffer(content.address(), content.byteSize());
+    }
+
+    /** Returns the content of the complete file, after registering the {@link BlockChecksums} by which its readers verify it. */
+    public Buffer getVerifiedBuffer() {
+        if (blockChecksums.get() == null) {
+            BlockChecksums blocks = new BlockChecksums(getBuffer(), BLOCK_SIZE_LOG2, () -> {
+                hasDamagedChunk = true;
+                return directory;
+            });
+            try {
+                updateBlockChecksums(blocks);
+                if (blockChecksums.compareAndSet(null, blocks)) {
+                    blocks.registerContent();
+                }
+            } finally {
+                if (blockChecksums.get() != blocks) {
+                    blocks.close();
+                }
+            }
+        }
+        return getBuffer();
     }
 
     public long getContentHash() {
@@ -127,6 +192,7 @@ public final class SectionFile implements AutoCloseable {
         }
         mappingLock.writeLock().lock();
         try {
+            Optional.ofNullable(blockChecksums.get()).ifPresent(BlockChecksums::close);
             FileMappings.unmapFile(mapping);
         } finally {
             mappingLock.writeLock().unlock();
@@ -168,7 +234,7 @@ public final class SectionFile implements AutoCloseable {
         return end;
     }
 
-    /** Returns whether a chunk has failed its checksum when it was read for another worker. */
+    /** Returns whether a chunk has failed its checksum when it was read. */
     boolean isDamaged() {
         return hasDamagedChunk;
     }
@@ -261,6 +327,33 @@ public final class SectionFile implements AutoCloseable {
 
     private synchronized void wakeReaders() {
         notifyAll();
+    }
+
+    private void updateBlockChecksums(BlockChecksums blocks) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment scratch = arena.allocate(getChunkSize(0));
+            for (int chunkIndex = 0; chunkIndex < checksums.length; chunkIndex++) {
+                Buffer chunk = new Buffer(scratch.address(), getChunkSize(chunkIndex));
+                if (!copyChunk(chunkIndex, chunk.asSegment())) {
+                    throw createDamageException();
+                }
+                blocks.updateRange(Chunks.slice(content, chunkIndex).address(), chunk);
+                Throttle.pauseIfDue();
+            }
+        }
+    }
+
+    private SectionFile requireContentHash(long expectedHash) {
+        if (getContentHash() != expectedHash) {
+            close();
+            throw createDamageException();
+        }
+        return this;
+    }
+
+    private ZaffreException createDamageException() {
+        return new ZaffreException(
+                ErrorCode.DATA_CORRUPT, "The file of a join's image in " + directory + " does not match its checksum");
     }
 
     private void completeContent(long size) {

@@ -16,6 +16,11 @@ public final class Bitmaps {
         return (int) (bitmap.getLong(row >>> 6) >>> row) & 1;
     }
 
+    /** Returns the address of the byte that holds the bit of {@code row}. */
+    static long getByteAddress(Buffer bitmap, int row) {
+        return bitmap.address() + (row >>> 3);
+    }
+
     /** Adds the first {@code count} of {@code rows}. */
     public static void setBits(Buffer bitmap, int[] rows, int count) {
         for (int index = 0; index < count; index++) {

@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 
@@ -39,9 +40,11 @@ final class BucketTable implements WordTable {
     private final long bucketCount;
     private final int rowBits;
     private final long seed;
+    private final BlockChecksums checksums;
 
     /** {@code buckets} has {@link #getSize} bytes. */
-    BucketTable(Buffer buckets, int rowCount, long seed) {
+    BucketTable(Buffer buckets, int rowCount, long seed, BlockChecksums checksums) {
+        this.checksums = checksums;
         this.seed = seed;
         address = buckets.address();
         bucketCount = buckets.size() / BUCKET_SIZE;
@@ -95,12 +98,14 @@ final class BucketTable implements WordTable {
         int[] slotIndexes = new int[BLOCK_SIZE * SLOT_COUNT];
         for (long firstBucket = 0; firstBucket < bucketCount; firstBucket += BLOCK_SIZE) {
             int count = (int) Math.min(BLOCK_SIZE, bucketCount - firstBucket);
+            checksums.verifyRange(getBucketAddress(firstBucket), (long) BUCKET_SIZE * count);
             int selectedCount = selectSlots(getBucketAddress(firstBucket), count, rowBitmap, slotIndexes);
             for (int index = 0; index < selectedCount; index++) {
                 long slot = NativeMemory.getLong(getBucketAddress(firstBucket) + 8L * slotIndexes[index]);
                 visitor.visitEntry(
                         recoverWord(firstBucket + slotIndexes[index] / 8, slotIndexes[index] % 8), getRow(slot));
             }
+            checksums.verifyRange(getBucketAddress(firstBucket), (long) BUCKET_SIZE * count);
         }
     }
 
@@ -150,6 +155,8 @@ final class BucketTable implements WordTable {
             loadControls(attempt, words, start, blockSize, scratch);
             locateSlots(scratch.hashes, scratch.controls, blockSize, scratch.addresses);
             loadWords(scratch.addresses, blockSize, scratch.slots);
+            // A slot and its control word have the same checksum.
+            checksums.verifyElements(blockSize, Long.BYTES, index -> scratch.addresses[index]);
             compareSlots(scratch.hashes, scratch.controls, blockSize, attempt, rowBits, scratch.slots);
             continuedCount = storeRows(scratch.slots, blockSize, start, rows, scratch.continuedIndexes, continuedCount);
         }

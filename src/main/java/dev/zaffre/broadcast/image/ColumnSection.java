@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.stream.IntStream;
@@ -35,6 +36,7 @@ public final class ColumnSection {
     private final Type type;
     private final int rowCount;
     private final long sectionSize;
+    private final BlockChecksums checksums;
     private final @Nullable Buffer nullBitmap;
     private final ValueReader valueReader;
     private @Nullable Dictionary dictionary;
@@ -45,6 +47,7 @@ public final class ColumnSection {
         this.type = type;
         sectionSize = section.size();
         SectionCursor cursor = new SectionCursor(section);
+        checksums = cursor.getChecksums();
         rowCount = cursor.readInt(KeyIndex.MAX_ROW_COUNT);
         nullBitmap = cursor.readBoolean() ? cursor.take(Bitmaps.getSize(rowCount)) : null;
         Encoding encoding = cursor.readEnum(Encoding.values());
@@ -64,7 +67,7 @@ public final class ColumnSection {
             }
             case STRINGS -> StringArray.read(cursor, rowCount)::gatherCompactly;
             case COMPRESSED_STRINGS -> {
-                compressedStrings = new CompressedStrings(cursor, rowCount);
+                compressedStrings = new CompressedStrings(cursor, rowCount, memory);
                 yield compressedStrings::gather;
             }
         };
@@ -74,9 +77,11 @@ public final class ColumnSection {
         return rowCount;
     }
 
-    /** Returns the mean size of the codes that {@link #gather} decompresses for a row. */
+    /** Returns the mean size of the stored bytes that {@link #gather} decompresses or copies for a row. */
     long getCompressedRowSize() {
-        return compressedStrings == null ? 0 : sectionSize / rowCount;
+        boolean copiesStrings =
+                checksums != BlockChecksums.NONE && type.getLayout() == Layout.STRING && dictionary == null;
+        return compressedStrings != null || copiesStrings ? sectionSize / Math.max(1, rowCount) : 0;
     }
 
     public @Nullable Dictionary getDictionary() {
@@ -115,10 +120,11 @@ public final class ColumnSection {
         return new Vector(type, values, nulls, dictionary);
     }
 
-    private static Buffer gatherNulls(Buffer nullBitmap, int[] rows, int count, Buffer nulls) {
+    private Buffer gatherNulls(Buffer nullBitmap, int[] rows, int count, Buffer nulls) {
         for (int index = 0; index < count; index++) {
             nulls.setByte(index, (byte) Bitmaps.getBit(nullBitmap, rows[index]));
         }
+        checksums.verifyElements(count, 1, index -> Bitmaps.getByteAddress(nullBitmap, rows[index]));
         return nulls;
     }
 
@@ -136,15 +142,16 @@ public final class ColumnSection {
 
     private static Dictionary openDictionary(SectionCursor cursor, MemoryContext memory) {
         int size = cursor.readInt(Dictionary.MAX_CAPACITY);
-        Buffer strings = memory.allocate(16L * size);
-        StringArray.read(cursor, size).gather(IntStream.range(0, size).toArray(), size, strings);
+        ScratchVector scratch = new ScratchVector(Type.VARBINARY, memory);
+        Buffer strings = scratch.prepareValues(size);
+        StringArray.read(cursor, size).gather(IntStream.range(0, size).toArray(), size, strings, scratch);
         Dictionary result = new Dictionary(memory, Math.max(1, size), Long.MAX_VALUE);
         for (int code = 0; code < size; code++) {
             if (result.intern(strings.getLong(2L * code), (int) strings.getLong(2L * code + 1)) != code) {
                 throw cursor.createCorruptionException("the dictionary entry " + code + " is a duplicate");
             }
         }
-        memory.free(strings);
+        scratch.release();
         return result;
     }
 }

@@ -2,10 +2,9 @@ package dev.zaffre.broadcast.image;
 
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CompressedStrings {
     static final int RANGE_SIZE = Long.BYTES + SymbolTable.SIZE;
-
-    /** A string of this many codes is decoded once for all its occurrences in a batch. */
-    private static final int MIN_SHARED_CODE_COUNT = 256;
 
     /** The rows from {@code firstRow} to the next range use the table {@code symbols}. */
     record RowRange(int firstRow, Buffer symbols) {}
@@ -50,7 +46,7 @@ final class CompressedStrings {
     private final int[] firstRows;
     private final long tablesAddress;
 
-    CompressedStrings(SectionCursor cursor, int rowCount) {
+    CompressedStrings(SectionCursor cursor, int rowCount, MemoryContext memory) {
         strings = StringArray.read(cursor, rowCount);
         int rangeCount = cursor.readInt(rowCount);
         firstRows = IntStream.range(0, rangeCount)
@@ -59,7 +55,9 @@ final class CompressedStrings {
         if (rangeCount == 0 || firstRows[0] != 0) {
             throw cursor.createCorruptionException("row 0 has no symbol table");
         }
-        tablesAddress = cursor.take((long) SymbolTable.SIZE * rangeCount).address();
+        tablesAddress = cursor.getChecksums()
+                .loadField(cursor.take((long) SymbolTable.SIZE * rangeCount), memory)
+                .address();
     }
 
     /** Writes the fields that follow the strings. */
@@ -71,23 +69,16 @@ final class CompressedStrings {
 
     /** Stores the address and length of string {@code rows[i]}, which {@code scratch} owns, in pair {@code i} of {@code target}. */
     void gather(int[] rows, int count, Buffer target, ScratchVector scratch) {
-        strings.gather(rows, count, target);
-        Map<Integer, Integer> firstIndexesByRow = new HashMap<>();
-        for (int index = 0; index < count; index++) {
-            long tableAddress = findTable(rows[index]);
-            long codesAddress = target.getLong(2L * index);
-            int codeCount = (int) target.getLong(2L * index + 1);
-            Integer firstIndex =
-                    codeCount < MIN_SHARED_CODE_COUNT ? null : firstIndexesByRow.putIfAbsent(rows[index], index);
-            if (firstIndex != null) {
-                target.copyTo(16L * firstIndex, target, 16L * index, 16);
-                continue;
-            }
+        strings.gather(rows, count, target, scratch);
+        StringArray.mapStrings(rows, count, target, (row, string) -> {
+            long tableAddress = findTable(row);
+            long codesAddress = string.getLong(0);
+            int codeCount = (int) string.getLong(1);
             long address =
                     scratch.allocateStringBytes(SymbolTable.getMaxDecodedLength(tableAddress, codesAddress, codeCount));
-            target.setLong(2L * index, address);
-            target.setLong(2L * index + 1, SymbolTable.decode(tableAddress, codesAddress, codeCount, address));
-        }
+            string.setLong(0, address);
+            string.setLong(1, SymbolTable.decode(tableAddress, codesAddress, codeCount, address));
+        });
     }
 
     StringArray getCodes() {

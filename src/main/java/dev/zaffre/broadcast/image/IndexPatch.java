@@ -1,7 +1,6 @@
 package dev.zaffre.broadcast.image;
 
-import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.BitSet;
@@ -21,6 +20,7 @@ public final class IndexPatch {
     private final KeyIndex base;
     private final int addedCount;
     private final Buffer addedWords;
+    private final BlockChecksums checksums;
     private final int removedCount;
     private final PackedArray removedNumbers;
     private final int numberCount;
@@ -28,6 +28,7 @@ public final class IndexPatch {
     public IndexPatch(KeyIndex base, Buffer section) {
         this.base = base;
         SectionCursor cursor = new SectionCursor(section);
+        checksums = cursor.getChecksums();
         addedCount = cursor.readInt(KeyIndex.MAX_ROW_COUNT - base.getRowCount());
         addedWords = cursor.take(8L * addedCount);
         removedCount = cursor.readInt(base.getRowCount());
@@ -116,7 +117,7 @@ public final class IndexPatch {
         if (base.getTable() instanceof DirectTable direct) {
             range.add(direct.minimum());
             range.add(direct.minimum() + direct.wordCount() - 1);
-            range.addWords(new Vector(Type.BIGINT, addedWords, null, null), addedCount, 0);
+            IntStream.range(0, addedCount).forEach(index -> range.add(checksums.readLong(addedWords, index)));
         } else {
             range.add(0);
             range.add(Long.MAX_VALUE);
@@ -128,7 +129,7 @@ public final class IndexPatch {
         BatchInserter inserter = new BatchInserter(table);
         base.getTable().visitEntries(liveBitmap, inserter);
         for (int index = 0; index < addedCount; index++) {
-            inserter.visitEntry(addedWords.getLong(index), base.getRowCount() + index);
+            inserter.visitEntry(checksums.readLong(addedWords, index), base.getRowCount() + index);
         }
         inserter.flushEntries();
         return !inserter.hasOverflowed;

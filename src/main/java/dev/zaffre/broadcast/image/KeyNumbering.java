@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,12 @@ public final class KeyNumbering {
     private final Buffer ancestorIds;
 
     private final @Nullable Buffer liveBitmap;
+    private final BlockChecksums checksums;
 
     KeyNumbering(long id, int count, SectionCursor cursor) {
         this.id = id;
         this.count = count;
+        checksums = cursor.getChecksums();
         ancestorIds = cursor.take((long) Long.BYTES * cursor.readInt(MAX_ANCESTOR_COUNT));
         liveBitmap = cursor.readBoolean() ? cursor.take(Bitmaps.getSize(count)) : null;
     }
@@ -46,13 +49,13 @@ public final class KeyNumbering {
 
     /** Returns the id of the first index that this one continues. It locates derived data, which {@link #continues} validates. */
     public long getLineageId() {
-        return ancestorIds.size() == 0 ? id : ancestorIds.getLong(0);
+        return ancestorIds.size() == 0 ? id : checksums.readLong(ancestorIds, 0);
     }
 
     /** Returns whether each number of the numbering {@code earlierId} is dead here or belongs to the same key. */
     public boolean continues(long earlierId) {
         for (long index = ancestorIds.size() / Long.BYTES - 1; index >= 0 && earlierId != id; index--) {
-            if (ancestorIds.getLong(index) == earlierId) {
+            if (checksums.readLong(ancestorIds, index) == earlierId) {
                 return true;
             }
         }
@@ -64,13 +67,8 @@ public final class KeyNumbering {
         return count;
     }
 
-    /** Returns the numbers of the keys in this table version, for {@link Bitmaps}; absent if no number is dead. */
-    public @Nullable Buffer getLiveBitmap() {
-        return liveBitmap;
-    }
-
     public boolean isLive(int number) {
-        return liveBitmap == null || Bitmaps.getBit(liveBitmap, number) != 0;
+        return liveBitmap == null || (checksums.readLong(liveBitmap, number / Long.SIZE) & (1L << number)) != 0;
     }
 
     /** Writes a numbering that continues this one. */
@@ -79,7 +77,7 @@ public final class KeyNumbering {
         int keptCount = Math.min(ancestorCount, MAX_ANCESTOR_COUNT - 1);
         cursor.writeLong(keptCount + 1L);
         for (int index = 0; index < keptCount; index++) {
-            cursor.writeLong(ancestorIds.getLong(index == 0 ? 0 : index + ancestorCount - keptCount));
+            cursor.writeLong(checksums.readLong(ancestorIds, index == 0 ? 0 : index + ancestorCount - keptCount));
         }
         cursor.writeLong(id);
         cursor.writeBoolean(successorLiveBitmap != null);

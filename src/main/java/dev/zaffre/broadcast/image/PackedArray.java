@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import java.util.BitSet;
@@ -9,7 +10,7 @@ import java.util.Objects;
  * Integers stored as differences from {@code base}, in {@code width} bytes each, from 0 to 8. Element 0 is readable
  * even if there are no elements.
  */
-record PackedArray(long address, int length, long base, int width, long mask) {
+record PackedArray(long address, int length, long base, int width, long mask, BlockChecksums checksums) {
     /** Reserves space for {@code count} values from {@code minimum} to {@code maximum}. */
     static PackedArray create(SectionCursor cursor, int count, long minimum, long maximum) {
         int width = (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) + 7) / 8;
@@ -36,14 +37,26 @@ record PackedArray(long address, int length, long base, int width, long mask) {
     }
 
     long get(int index) {
+        long value = getUnverified(index);
+        checksums.verifyRange(getAddress(index), width);
+        return value;
+    }
+
+    /** Returns an element that is valid only after {@link #verifyElements}. */
+    long getUnverified(int index) {
         return (NativeMemory.getLong(getAddress(index)) & mask) + base;
+    }
+
+    /** Verifies {@code runLength} elements from each of the first {@code count} of {@code rows}. */
+    void verifyElements(int[] rows, int count, int runLength) {
+        checksums.verifyElements(count, runLength * width, index -> address + (long) rows[index] * width);
     }
 
     /** Returns whether every element is from 0 to {@code limit - 1}. */
     boolean areAllBelow(long limit) {
         long signs = 0;
         for (int index = 0; index < (width == 0 ? 1 : length); index++) {
-            long value = get(index);
+            long value = getUnverified(index);
             signs |= value | (limit - 1 - value);
         }
         return signs >= 0;
@@ -58,6 +71,7 @@ record PackedArray(long address, int length, long base, int width, long mask) {
     void gather(int[] rows, int count, Buffer target) {
         long targetAddress = target.slice(0, 8L * count).address();
         loadWords(address, width, rows, count, targetAddress);
+        verifyElements(rows, count, 1);
         decodeWords(targetAddress, count, mask, base);
     }
 
@@ -65,8 +79,9 @@ record PackedArray(long address, int length, long base, int width, long mask) {
     void gatherIntoPairs(int[] rows, int count, Buffer target, int wordIndex) {
         prefetch(rows, count);
         for (int index = 0; index < count; index++) {
-            target.setLong(2L * index + wordIndex, get(rows[index]));
+            target.setLong(2L * index + wordIndex, getUnverified(rows[index]));
         }
+        verifyElements(rows, count, 1);
     }
 
     void prefetch(int[] rows, int count) {
@@ -94,6 +109,12 @@ record PackedArray(long address, int length, long base, int width, long mask) {
 
     private static PackedArray take(SectionCursor cursor, int count, long base, int width) {
         long address = cursor.take((long) count * width + Long.BYTES).address();
-        return new PackedArray(address, Math.max(1, count), base, width, width == 0 ? 0 : -1L >>> (64 - 8 * width));
+        return new PackedArray(
+                address,
+                Math.max(1, count),
+                base,
+                width,
+                width == 0 ? 0 : -1L >>> (64 - 8 * width),
+                cursor.getChecksums());
     }
 }

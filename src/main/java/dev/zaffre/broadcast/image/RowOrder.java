@@ -1,11 +1,16 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** For each of the {@code count} numbers of an index, its table row plus one as an int, or 0 if the number is dead. */
-public record RowOrder(int count, Buffer tableRows) {
+public record RowOrder(int count, Buffer tableRows, BlockChecksums checksums) {
+    public RowOrder(int count, Buffer tableRows) {
+        this(count, tableRows, BlockChecksums.findRegistered(tableRows.address()));
+    }
+
     @FunctionalInterface
     interface KeyVisitor {
         /** {@code number} is {@link WordTable#NO_ROW} if the index lacks {@code word}. */
@@ -48,6 +53,6 @@ public record RowOrder(int count, Buffer tableRows) {
 
     /** Returns -1 for a dead number. */
     int getTableRow(int number) {
-        return tableRows.getInt(number) - 1;
+        return checksums.readInt(tableRows, number) - 1;
     }
 }

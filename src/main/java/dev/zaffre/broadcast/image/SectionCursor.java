@@ -2,6 +2,7 @@ package dev.zaffre.broadcast.image;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 
 /** Reads or writes the fields of a section in sequence. A section has no pointers: a field follows the one before. */
@@ -10,14 +11,21 @@ final class SectionCursor {
     static final int MAX_OVERHEAD = 512;
 
     private final Buffer section;
+    private final BlockChecksums checksums;
     private long position;
 
     SectionCursor(Buffer section) {
         this.section = section;
+        checksums = BlockChecksums.findRegistered(section.address());
+    }
+
+    /** Returns the checksums by which each read of a field from {@link #take} must be verified. */
+    BlockChecksums getChecksums() {
+        return checksums;
     }
 
     long readLong() {
-        return take(Long.BYTES).getLong(0);
+        return checksums.readLong(take(Long.BYTES), 0);
     }
 
     /** Reads a long field that must be from 0 to {@code maximum}. */

@@ -1,6 +1,5 @@
 package dev.zaffre.broadcast.image;
 
-import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
@@ -11,7 +10,6 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.memory.SpillSpace;
 import dev.zaffre.plan.ColumnBounds;
 import dev.zaffre.plan.ImageSpec;
@@ -32,8 +30,35 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StagedTable implements AutoCloseable {
 
-    /** One appended batch, with the offset of its frame in each column's file. */
-    private record Block(int sourceId, int rowCount, List<Long> offsets) {}
+    /** One appended batch, with its frame in each column's file. */
+    private record Block(int sourceId, int rowCount, List<Frame> frames) {}
+
+    private record Frame(long offset, int size, int checksum) {}
+
+    /** Decodes the frames of one column. One in a mapped file is verified as a copy, since its pages may be read back again. */
+    private static final class ColumnReader {
+        private final StagedColumn column;
+        private final MemoryContext memory;
+        private final BatchDecoder decoder;
+        private Buffer copy = Buffer.EMPTY;
+
+        ColumnReader(StagedColumn column, MemoryContext memory, @Nullable MemoryContext dictionaryMemory) {
+            this.column = column;
+            this.memory = memory;
+            decoder = new BatchDecoder(List.of(column.type), memory, dictionaryMemory);
+        }
+
+        Vector readFrame(Frame frame) {
+            Buffer bytes = column.frames.slice(frame.offset(), frame.size());
+            if (column.file.isOnDisk()) {
+                copy = memory.grow(copy, frame.size());
+                bytes.copyTo(0, copy, 0, frame.size());
+                bytes = copy.slice(0, frame.size());
+                BatchDecoder.verifyChecksum(bytes, frame.checksum());
+            }
+            return decoder.decode(bytes).getColumn(0);
+        }
+    }
 
     @FunctionalInterface
     interface BatchVisitor {
@@ -48,8 +73,8 @@ public final class StagedTable implements AutoCloseable {
         final ColumnProfile profile = new ColumnProfile();
         Buffer frames = Buffer.EMPTY;
 
-        /** The offset in {@code file} of the {@link SymbolTable} of each source whose strings are compressed. */
-        final Map<Integer, Long> symbolOffsetsBySource = new HashMap<>();
+        /** The {@link SymbolTable} of each source whose strings are compressed. */
+        final Map<Integer, Buffer> symbolsBySource = new HashMap<>();
 
         StagedColumn(Type type, StagingFile file) {
             this.type = type;
@@ -100,16 +125,19 @@ public final class StagedTable implements AutoCloseable {
 
     public void append(Batch batch) {
         int count = batch.rowCount();
-        List<Long> offsets = new ArrayList<>(columns.size());
+        List<Frame> frames = new ArrayList<>(columns.size());
         for (StagedColumn column : columns) {
-            Vector values = batch.getColumn(offsets.size());
+            Vector values = batch.getColumn(frames.size());
             Batch columnBatch = new Batch(count, List.of(values));
-            offsets.add(column.file.getSize());
-            column.file.append(
-                    BatchEncoder.getMaxEncodedSize(columnBatch), target -> encoder.encode(columnBatch, target));
+            long offset = column.file.getSize();
+            column.file.append(BatchEncoder.getMaxEncodedSize(columnBatch), target -> {
+                int size = encoder.encode(columnBatch, target);
+                frames.add(new Frame(offset, size, BatchDecoder.getChecksum(target)));
+                return size;
+            });
             column.profile.addValues(values, count);
         }
-        blocks.add(new Block(batch.sourceId(), count, offsets));
+        blocks.add(new Block(batch.sourceId(), count, frames));
         rowCount = Math.addExact(rowCount, count);
         maxBatchSize = Math.max(maxBatchSize, count);
     }
@@ -124,12 +152,8 @@ public final class StagedTable implements AutoCloseable {
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
             Vector header = batch.getColumn(columnIndex);
             if (header.getLayout() == Layout.STRING && header.getStringLength(0) == SymbolTable.SIZE) {
-                StagedColumn column = columns.get(columnIndex);
-                column.symbolOffsetsBySource.put(batch.sourceId(), column.file.getSize());
-                column.file.append(SymbolTable.SIZE, target -> {
-                    NativeMemory.copy(header.getStringAddress(0), target.address(), SymbolTable.SIZE);
-                    return SymbolTable.SIZE;
-                });
+                Buffer symbols = memory.allocateCopy(new Buffer(header.getStringAddress(0), SymbolTable.SIZE));
+                columns.get(columnIndex).symbolsBySource.put(batch.sourceId(), symbols);
             }
         }
         if (batch.rowCount() > 1) {
@@ -160,7 +184,7 @@ public final class StagedTable implements AutoCloseable {
     /** As {@link #createSource(OperatorContext)}. Without {@code dictionaryMemory}, the strings are flat. */
     public SourceOperator createSource(MemoryContext decoderMemory, @Nullable MemoryContext dictionaryMemory) {
         List<Integer> columnIndexes = IntStream.range(0, columns.size()).boxed().toList();
-        List<BatchDecoder> decoders = createDecoders(columnIndexes, decoderMemory, dictionaryMemory);
+        List<ColumnReader> decoders = createDecoders(columnIndexes, decoderMemory, dictionaryMemory);
         return new SourceOperator() {
             private int blockIndex;
 
@@ -197,8 +221,7 @@ public final class StagedTable implements AutoCloseable {
                 column.type,
                 rowCount,
                 column.profile,
-                Maps.transformValues(
-                        column.symbolOffsetsBySource, offset -> column.frames.slice(offset, SymbolTable.SIZE)),
+                column.symbolsBySource,
                 memory,
                 visitor -> visitBatches(List.of(columnIndex), visitor));
     }
@@ -217,7 +240,7 @@ public final class StagedTable implements AutoCloseable {
      */
     boolean visitBatches(List<Integer> columnIndexes, BatchVisitor visitor) {
         try (MemoryContext scratchMemory = createScratchMemory()) {
-            List<BatchDecoder> decoders = createDecoders(columnIndexes, scratchMemory, null);
+            List<ColumnReader> decoders = createDecoders(columnIndexes, scratchMemory, null);
             int firstRow = 0;
             for (Block block : blocks) {
                 if (!visitor.visitBatch(readBlock(block, columnIndexes, decoders), firstRow)) {
@@ -230,14 +253,14 @@ public final class StagedTable implements AutoCloseable {
         }
     }
 
-    private List<BatchDecoder> createDecoders(
+    private List<ColumnReader> createDecoders(
             List<Integer> columnIndexes, MemoryContext decoderMemory, @Nullable MemoryContext dictionaryMemory) {
         return columnIndexes.stream()
-                .map(columnIndex -> new BatchDecoder(List.of(getType(columnIndex)), decoderMemory, dictionaryMemory))
+                .map(columnIndex -> new ColumnReader(columns.get(columnIndex), decoderMemory, dictionaryMemory))
                 .toList();
     }
 
-    private Batch readBlock(Block block, List<Integer> columnIndexes, List<BatchDecoder> decoders) {
+    private Batch readBlock(Block block, List<Integer> columnIndexes, List<ColumnReader> decoders) {
         List<Vector> vectors = new ArrayList<>();
         for (int columnIndex : columnIndexes) {
             vectors.add(readColumn(block, columnIndex, decoders.get(vectors.size())));
@@ -245,12 +268,8 @@ public final class StagedTable implements AutoCloseable {
         return new Batch(block.rowCount(), vectors, block.sourceId());
     }
 
-    private Vector readColumn(Block block, int columnIndex, BatchDecoder decoder) {
-        Buffer frames = columns.get(columnIndex).frames;
-        long offset = block.offsets().get(columnIndex);
-        Buffer frame = frames.slice(offset, frames.size() - offset);
-        BatchDecoder.verifyChecksum(frame);
-        Vector values = decoder.decode(frame).getColumn(0);
+    private Vector readColumn(Block block, int columnIndex, ColumnReader decoder) {
+        Vector values = decoder.readFrame(block.frames().get(columnIndex));
         if (values.nulls() != null && values.getLayout() == Layout.STRING && values.dictionary() == null) {
             clearNullStrings(values, block.rowCount());
         }

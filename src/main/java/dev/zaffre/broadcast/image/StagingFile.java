@@ -34,6 +34,10 @@ final class StagingFile implements AutoCloseable {
         return flushedSize + bufferedSize;
     }
 
+    boolean isOnDisk() {
+        return path != null;
+    }
+
     long getBufferedSize() {
         return bufferedSize;
     }

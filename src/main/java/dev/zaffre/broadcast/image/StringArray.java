@@ -3,7 +3,10 @@ package dev.zaffre.broadcast.image;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,15 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
     /** The cache lines of this many strings stay in the L1 cache between their prefetch and their copy. */
     private static final int COPY_BLOCK_SIZE = 256;
 
+    /** A string of this many bytes is copied or decoded once for all its occurrences in a batch. */
+    private static final int MIN_SHARED_LENGTH = 256;
+
+    /** Replaces the address and the length of one string. */
+    @FunctionalInterface
+    interface StringMapper {
+        void mapString(int row, Buffer string);
+    }
+
     static StringArray read(SectionCursor cursor, int count) {
         int minLength = cursor.readInt(Integer.MAX_VALUE);
         // Two offsets at least, so that string 0 is readable even if there are no strings.
@@ -22,12 +34,42 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
         return new StringArray(minLength, excessOffsets, cursor.take(cursor.readLong()));
     }
 
-    /** Stores the address and length of string {@code rows[i]} in pair {@code i} of {@code target}. */
-    void gather(int[] rows, int count, Buffer target) {
+    /**
+     * Stores the address and length of string {@code rows[i]} in pair {@code i} of {@code target}. The strings of a
+     * mapped file are verified copies in {@code scratch}.
+     */
+    void gather(int[] rows, int count, Buffer target, ScratchVector scratch) {
         excessOffsets.prefetch(rows, count);
         locateStrings(rows, count, target);
         if (bytes.size() >= Prefetch.MIN_ARRAY_SIZE) {
             Prefetch.loadStrings(target.address(), count);
+        }
+        if (isMapped()) {
+            mapStrings(rows, count, target, (_, string) -> {
+                long address = scratch.allocateStringBytes(string.getLong(1));
+                Strings.copy(string.getLong(0), address, (int) string.getLong(1));
+                excessOffsets.checksums().verifyRange(string.getLong(0), string.getLong(1));
+                string.setLong(0, address);
+            });
+        }
+    }
+
+    boolean isMapped() {
+        return excessOffsets.checksums() != BlockChecksums.NONE;
+    }
+
+    /** Applies {@code mapper} to the {@code strings} of {@code rows}, and only once to a long one that repeats. */
+    static void mapStrings(int[] rows, int count, Buffer strings, StringMapper mapper) {
+        Map<Integer, Integer> firstIndexesByRow = new HashMap<>();
+        for (int index = 0; index < count; index++) {
+            Integer firstIndex = strings.getLong(2L * index + 1) < MIN_SHARED_LENGTH
+                    ? null
+                    : firstIndexesByRow.putIfAbsent(rows[index], index);
+            if (firstIndex == null) {
+                mapper.mapString(rows[index], strings.slice(16L * index, 16));
+            } else {
+                strings.copyTo(16L * firstIndex, strings, 16L * index, 16);
+            }
         }
     }
 
@@ -36,6 +78,10 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
      * operators would otherwise miss the cache again, because each string occupies a cache line of its own.
      */
     void gatherCompactly(int[] rows, int count, Buffer target, ScratchVector scratch) {
+        if (isMapped()) {
+            gather(rows, count, target, scratch);
+            return;
+        }
         excessOffsets.prefetch(rows, count);
         locateStrings(rows, count, target);
         if (bytes.size() < Prefetch.MIN_ARRAY_SIZE) {
@@ -58,12 +104,16 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
     private void locateStrings(int[] rows, int count, Buffer target) {
         for (int index = 0; index < count; index++) {
             int row = rows[index];
-            long excessOffset = excessOffsets.get(row);
+            long excessOffset = excessOffsets.getUnverified(row);
             long offset = (long) row * minLength + excessOffset;
-            long length = excessOffsets.get(row + 1) - excessOffset + minLength;
+            long length = excessOffsets.getUnverified(row + 1) - excessOffset + minLength;
+            if ((offset | length | (bytes.size() - offset - length)) < 0) {
+                excessOffsets.verifyElements(rows, count, 2);
+            }
             target.setLong(2L * index, bytes.address() + Objects.checkFromIndexSize(offset, length, bytes.size()));
             target.setLong(2L * index + 1, length);
         }
+        excessOffsets.verifyElements(rows, count, 2);
     }
 
     /** Appends strings in order. */

@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import java.util.function.Predicate;
 
@@ -26,15 +27,15 @@ final class WordTables {
         if (isDirect) {
             cursor.writeLong(range.getMinimum());
             cursor.writeLong(span + 1);
-            var _ = inserter.test(
-                    new DirectTable(range.getMinimum(), span + 1, cursor.take(DirectTable.getSize(span + 1))));
+            var _ = inserter.test(new DirectTable(
+                    range.getMinimum(), span + 1, cursor.take(DirectTable.getSize(span + 1)), BlockChecksums.NONE));
             return;
         }
         Buffer seedField = cursor.take(Long.BYTES);
         cursor.alignTo(BucketTable.BUCKET_SIZE);
         Buffer buckets = cursor.take(BucketTable.getSize(rowCount));
         long seed = 0;
-        while (!inserter.test(new BucketTable(buckets, rowCount, seed))) {
+        while (!inserter.test(new BucketTable(buckets, rowCount, seed, BlockChecksums.NONE))) {
             buckets.fill((byte) 0);
             seed++;
         }
@@ -46,9 +47,11 @@ final class WordTables {
         long minimumOrSeed = cursor.readLong();
         if (isDirect) {
             int wordCount = cursor.readInt(Integer.MAX_VALUE - 1);
-            return new DirectTable(minimumOrSeed, wordCount, cursor.take(DirectTable.getSize(wordCount)));
+            return new DirectTable(
+                    minimumOrSeed, wordCount, cursor.take(DirectTable.getSize(wordCount)), cursor.getChecksums());
         }
         cursor.alignTo(BucketTable.BUCKET_SIZE);
-        return new BucketTable(cursor.take(BucketTable.getSize(rowCount)), rowCount, minimumOrSeed);
+        return new BucketTable(
+                cursor.take(BucketTable.getSize(rowCount)), rowCount, minimumOrSeed, cursor.getChecksums());
     }
 }

@@ -156,12 +156,11 @@ public final class JoinIndex implements AutoCloseable {
             Buffer imageRows = scratch.prepareValues(rowCount);
             earlierRows.values().copyTo(0, imageRows, 0, 8L * rowCount);
             Buffer nulls = scratch.prepareNulls(rowCount);
-            Buffer liveBitmap = index.getNumbering().getLiveBitmap();
             unmatchedRows = ScratchArrays.ensureLength(unmatchedRows, rowCount);
             int unmatchedCount = 0;
             for (int row = 0; row < rowCount; row++) {
-                boolean isMatched = !earlierRows.isNull(row)
-                        && (liveBitmap == null || Bitmaps.getBit(liveBitmap, (int) imageRows.getLong(row)) != 0);
+                boolean isMatched =
+                        !earlierRows.isNull(row) && index.getNumbering().isLive((int) imageRows.getLong(row));
                 nulls.setByte(row, (byte) (isMatched ? 0 : 1));
                 unmatchedRows[unmatchedCount] = row;
                 unmatchedCount += isMatched ? 0 : 1;

@@ -78,7 +78,7 @@ final class PartitionImage implements ImageHandle {
         } catch (IOException e) {
             throw spillAccount.createWriteFailure(e);
         }
-        files.add(SectionFile.write(spillAccount.getDirectory(), writer.getMaxSize(), writer::write));
-        return files.getLast().getBuffer();
+        files.add(SectionFile.writeVerified(spillAccount.getDirectory(), writer.getMaxSize(), writer::write));
+        return files.getLast().getVerifiedBuffer();
     }
 }

@@ -2,6 +2,7 @@ package dev.zaffre.execution.spill;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
@@ -22,6 +23,7 @@ public final class FrameQueue implements AutoCloseable {
 
     private static final class Entry {
         final long size;
+        final int checksum;
         /** Absent while the frame is on disk only. */
         @Nullable
         Buffer bytes;
@@ -31,6 +33,7 @@ public final class FrameQueue implements AutoCloseable {
         Entry(Buffer bytes) {
             this.bytes = bytes;
             size = bytes.size();
+            checksum = BatchDecoder.getChecksum(bytes);
         }
     }
 
@@ -81,7 +84,7 @@ public final class FrameQueue implements AutoCloseable {
             return blocker;
         }
         first.bytes = allocateFrame(first.size);
-        transfer = new Transfer(channel.startRead(first.position, first.bytes), () -> {});
+        transfer = new Transfer(channel.startRead(first.position, first.bytes, first.checksum), () -> {});
         return transfer.completion();
     }
 

@@ -71,12 +71,12 @@ public final class SpillChannel implements AutoCloseable {
         });
     }
 
-    /** Fills {@code frame} from {@code position} on, and verifies its checksum. */
-    CompletableFuture<?> startRead(long position, Buffer frame) {
+    /** Fills {@code frame} from {@code position} on, and verifies that it has {@code checksum}. */
+    CompletableFuture<?> startRead(long position, Buffer frame, int checksum) {
         return context.runIo(() -> {
             try {
                 FileChannels.readFully(openChannel(), position, frame.asByteBuffer());
-                BatchDecoder.verifyChecksum(frame);
+                BatchDecoder.verifyChecksum(frame, checksum);
                 return true;
             } catch (IOException | ZaffreException e) {
                 throw new ZaffreException(

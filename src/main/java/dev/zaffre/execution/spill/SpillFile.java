@@ -1,6 +1,7 @@
 package dev.zaffre.execution.spill;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
@@ -106,7 +107,9 @@ public final class SpillFile {
         Buffer buffer = context.getMemory().allocate(BatchEncoder.getMaxEncodedSize(batch));
         int byteCount = getScratch().encoder().encode(batch, buffer);
         // A reader holds decoded values of up to two words, and a merge adds two words for each row.
-        run.addFrame(new SpillRun.Frame(channel.getSize(), byteCount), 16L * (types.size() + 1) * batch.rowCount());
+        run.addFrame(
+                new SpillRun.Frame(channel.getSize(), byteCount, BatchDecoder.getChecksum(buffer)),
+                16L * (types.size() + 1) * batch.rowCount());
         writes.add(buffer, channel.startWrite(List.of(buffer.slice(0, byteCount))));
     }
 }

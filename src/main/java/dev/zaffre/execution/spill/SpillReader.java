@@ -82,7 +82,7 @@ public final class SpillReader implements SourceOperator {
         while (reads.getSize() < Math.min(READ_AHEAD_FRAME_COUNT, frames.size() - emittedFrameCount)) {
             SpillRun.Frame frame = frames.get(emittedFrameCount + reads.getSize());
             Buffer buffer = target.memory().allocate(frame.byteCount());
-            reads.add(buffer, channel.startRead(frame.position(), buffer));
+            reads.add(buffer, channel.startRead(frame.position(), buffer, frame.checksum()));
         }
     }
 }

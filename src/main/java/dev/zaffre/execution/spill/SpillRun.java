@@ -6,7 +6,7 @@ import java.util.List;
 /** A sequence of batches in a {@link SpillFile}, such as a sorted run or a hash partition. */
 public final class SpillRun {
     /** The location of one encoded batch. */
-    record Frame(long position, int byteCount) {}
+    record Frame(long position, int byteCount, int checksum) {}
 
     private final List<Frame> frames = new ArrayList<>();
     private long readerByteCount;

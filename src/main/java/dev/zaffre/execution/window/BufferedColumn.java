@@ -52,23 +52,28 @@ final class BufferedColumn {
 
     /** Copies {@code count} rows of {@code source} to the rows from {@code firstRow} on. */
     void append(Vector source, int firstRow, int count) {
-        Buffer target = values.slice(firstRow * valueSize, count * valueSize);
-        decodedStrings.flatten(source, count).values().copyTo(0, target, 0, target.size());
-        Buffer sourceNulls = source.nulls();
-        if (sourceNulls == null) {
-            nulls.slice(firstRow, count).fill((byte) 0);
-        } else {
-            sourceNulls.copyTo(0, nulls, firstRow, count);
-            hasNulls = true;
-        }
         long newChunkSize = computeNewChunkSize(source, count);
         if (newChunkSize > 0) {
             fullChunks.add(chunk);
             chunk = memory.allocate(newChunkSize);
             chunkOffset = 0;
         }
-        if (hasBorrowedBytes(source)) {
-            chunkOffset = Strings.copyAll(target, count, chunk.address() + chunkOffset) - chunk.address();
+        Buffer target = values.slice(firstRow * valueSize, count * valueSize);
+        memory.writeRange(target, () -> {
+            decodedStrings.flatten(source, count).values().copyTo(0, target, 0, target.size());
+            if (hasBorrowedBytes(source)) {
+                Buffer bytes = chunk.slice(chunkOffset, source.sumStringLengths(count));
+                memory.writeRange(bytes, () -> Strings.copyAll(target, count, bytes.address()));
+                chunkOffset += bytes.size();
+            }
+        });
+        Buffer sourceNulls = source.nulls();
+        Buffer targetNulls = nulls.slice(firstRow, count);
+        if (sourceNulls == null) {
+            memory.writeRange(targetNulls, () -> targetNulls.fill((byte) 0));
+        } else {
+            memory.writeRange(targetNulls, () -> sourceNulls.copyTo(0, targetNulls, 0, count));
+            hasNulls = true;
         }
     }
 

@@ -17,6 +17,9 @@ record Concatenation(WindowCall call, ResultColumn results) implements WindowFun
         RowRanges partitions = slice.partitions();
         for (int index = 0; index < slice.count(); index++) {
             if (partitions.starts[index] == slice.firstRow() + index) {
+                slice.memory()
+                        .beginRowReads(
+                                strings, partitions.starts[index], partitions.ends[index] - partitions.starts[index]);
                 concatenateRows(strings, partitions.starts[index], partitions.ends[index], index);
             }
         }

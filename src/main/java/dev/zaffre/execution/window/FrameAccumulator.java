@@ -30,6 +30,11 @@ interface FrameAccumulator {
 
     void writeResult(long state, Vector column, ResultColumn results, int index);
 
+    /** Returns the row that the other methods read for {@code state}, or -1. */
+    default int getRow(long state) {
+        return -1;
+    }
+
     static FrameAccumulator create(WindowCall call) {
         return switch (call.function()) {
             case COUNT -> new Count();
@@ -183,7 +188,8 @@ interface FrameAccumulator {
             };
         }
 
-        private static int getRow(long state) {
+        @Override
+        public int getRow(long state) {
             return (int) getLong(state) - 1;
         }
     }

@@ -61,9 +61,12 @@ final class FrameFinder {
         int row = previousBound;
         for (int index = 0; index < slice.count(); index++) {
             row = Math.max(row, slice.partitions().starts[index]);
-            while (row < slice.partitions().ends[index]
-                    && RowOrder.compareKeys(direction, keys, row, values, slice.firstRow() + index) < minComparison) {
-                row++;
+            slice.beginRead(values, slice.firstRow() + index);
+            for (; row < slice.partitions().ends[index]; row++) {
+                slice.beginRead(keys, row);
+                if (RowOrder.compareKeys(direction, keys, row, values, slice.firstRow() + index) >= minComparison) {
+                    break;
+                }
             }
             bounds[index] = row;
         }

@@ -48,10 +48,9 @@ final class PositionFunction implements WindowFunction {
         boolean selectsLast = call.function() == WindowCall.Function.LAST_VALUE;
         for (int index = 0; index < slice.count(); index++) {
             if (call.rowIndex() < frames.ends[index] - frames.starts[index]) {
-                results.copyValue(
-                        index,
-                        argument,
-                        selectsLast ? frames.ends[index] - 1 : frames.starts[index] + (int) call.rowIndex());
+                int row = selectsLast ? frames.ends[index] - 1 : frames.starts[index] + (int) call.rowIndex();
+                slice.beginRead(argument, row);
+                results.copyValue(index, argument, row);
             }
         }
     }

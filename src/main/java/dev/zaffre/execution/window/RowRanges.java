@@ -25,7 +25,7 @@ final class RowRanges {
      * @param firstRow 0, or the row after those of the previous call
      * @param startBit the bit of {@link BoundaryMarker} that starts a group
      */
-    void findGroups(Batch markedRows, int firstRow, int count, long startBit) {
+    void findGroups(Batch markedRows, int firstRow, int count, long startBit, SpillableMemory memory) {
         ensureLength(count);
         Buffer marks = markedRows.columns().getLast().values();
         if (firstRow == 0) {
@@ -34,12 +34,18 @@ final class RowRanges {
         for (int index = 0; index < count; index++) {
             if (firstRow + index == groupEnd) {
                 groupStart = groupEnd++;
-                while (groupEnd < markedRows.rowCount() && (marks.getLong(groupEnd) & startBit) == 0) {
+                while (groupEnd < markedRows.rowCount() && (readMark(marks, groupEnd, memory) & startBit) == 0) {
                     groupEnd++;
                 }
             }
             starts[index] = groupStart;
             ends[index] = groupEnd;
         }
+        memory.endReads();
+    }
+
+    private static long readMark(Buffer marks, long row, SpillableMemory memory) {
+        memory.beginRead(marks.address() + Long.BYTES * row, Long.BYTES);
+        return marks.getLong(row);
     }
 }

@@ -12,6 +12,7 @@ import dev.zaffre.plan.WindowCall;
  */
 final class SlidingAggregate implements WindowFunction {
     private static final long STATE_SIZE = FrameAccumulator.STATE_SIZE;
+    private static final int STATES_PER_WRITE = 4096;
 
     private final WindowCall call;
     private final FrameAccumulator accumulator;
@@ -45,6 +46,7 @@ final class SlidingAggregate implements WindowFunction {
         if (slice.firstRow() == 0) {
             restartAt(0);
         }
+        beginStateRead(runningState, argument);
         for (int index = 0; index < slice.count(); index++) {
             accumulator.writeResult(
                     aggregateFrame(argument, frames.starts[index], frames.ends[index]), argument, results, index);
@@ -66,7 +68,9 @@ final class SlidingAggregate implements WindowFunction {
         if (start == splitRow) {
             return runningState;
         }
-        copyState(suffixStates.address() + (splitRow - start) * STATE_SIZE, mergedState);
+        long suffixState = suffixStates.address() + (splitRow - start) * STATE_SIZE;
+        beginStateRead(suffixState, argument);
+        copyState(suffixState, mergedState);
         accumulator.merge(mergedState, runningState, argument);
         return mergedState;
     }
@@ -77,16 +81,33 @@ final class SlidingAggregate implements WindowFunction {
             memory.free(suffixStates);
             suffixStates = memory.allocate(Math.max(size, 2 * suffixStates.size()));
         }
-        long state = suffixStates.address();
-        clearState(state);
-        for (int row = end - 1; row >= start; row--) {
-            copyState(state, state + STATE_SIZE);
-            state += STATE_SIZE;
-            addRow(state, argument, row);
+        clearState(mergedState);
+        for (int count = 0; count < end - start; count += STATES_PER_WRITE) {
+            Buffer states = suffixStates.slice(
+                    (count + 1) * STATE_SIZE, Math.min(STATES_PER_WRITE, end - start - count) * STATE_SIZE);
+            int lastRow = end - 1 - count;
+            memory.writeRange(states, () -> writeSuffixes(argument, lastRow, states));
+        }
+    }
+
+    /** Adds the rows from {@code lastRow} down to {@link #mergedState}, and fills {@code states} with a copy after each. */
+    private void writeSuffixes(Vector argument, int lastRow, Buffer states) {
+        for (int index = 0; index * STATE_SIZE < states.size(); index++) {
+            addRow(mergedState, argument, lastRow - index);
+            copyState(mergedState, states.address() + index * STATE_SIZE);
+        }
+    }
+
+    private void beginStateRead(long state, Vector argument) {
+        memory.beginRead(state, STATE_SIZE);
+        int row = memory.hasFiles() ? accumulator.getRow(state) : -1;
+        if (row >= 0) {
+            memory.beginRowReads(argument, row, 1);
         }
     }
 
     private void addRow(long state, Vector argument, int row) {
+        memory.beginRowReads(argument, row, 1);
         if (!argument.isNull(row)) {
             accumulator.add(state, argument, row);
         }

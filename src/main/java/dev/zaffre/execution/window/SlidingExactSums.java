@@ -38,14 +38,14 @@ final class SlidingExactSums implements WindowFunction {
             endRow = 0;
         }
         for (int index = 0; index < slice.count(); index++) {
-            moveFrame(slice.getColumn(call.argument()), frames.starts[index], frames.ends[index]);
+            moveFrame(slice, frames.starts[index], frames.ends[index]);
             int size = ExactDoubleSum.getEncodedSize(states.address(), sumCount);
             ExactDoubleSum.encode(states.address(), sumCount, results.allocateString(index, size));
         }
         return results.build();
     }
 
-    private void moveFrame(Vector argument, int start, int end) {
+    private void moveFrame(WindowSlice slice, int start, int end) {
         if (start >= endRow) {
             states.fill((byte) 0);
             words.reset();
@@ -53,14 +53,16 @@ final class SlidingExactSums implements WindowFunction {
             endRow = start;
         }
         for (; startRow < start; startRow++) {
-            addRow(argument, startRow, -1);
+            addRow(slice, startRow, -1);
         }
         for (; endRow < end; endRow++) {
-            addRow(argument, endRow, 1);
+            addRow(slice, endRow, 1);
         }
     }
 
-    private void addRow(Vector argument, int row, int sign) {
+    private void addRow(WindowSlice slice, int row, int sign) {
+        Vector argument = slice.getColumn(call.argument());
+        slice.beginRead(argument, row);
         if (!argument.isNull(row)) {
             ExactDoubleSum.addPowers(states.address(), sumCount, argument.getDouble(row), sign, allocator);
         }

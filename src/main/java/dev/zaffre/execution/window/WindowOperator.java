@@ -7,6 +7,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.WindowCall;
@@ -30,18 +31,24 @@ public final class WindowOperator implements Operator {
     private final RowRanges partitions = new RowRanges();
     private final RowRanges peers = new RowRanges();
     private final RowRanges sharedFrames = new RowRanges();
+    private final BatchBuilder outputCopy;
 
     /** The input rows of the incomplete partition, while the complete ones before it are emitted. */
     private @Nullable Batch remainingInput;
 
     private CompletableFuture<?> pendingAppend = CompletableFuture.completedFuture(null);
     private int emittedRowCount;
+
+    /** Evaluated rows that may point into files, and are therefore emitted as verified copies. */
+    private @Nullable Batch uncopiedOutput;
+
     private boolean inputFinished;
 
     public WindowOperator(PlanNode.Window node, OperatorContext context) {
         this.node = node;
         this.context = context;
         memory = new SpillableMemory(context);
+        outputCopy = new BatchBuilder(node.getOutputTypes(), context.getMemory());
         marker = new BoundaryMarker(node, context.getMemory());
         List<Type> markedTypes = new ArrayList<>(node.input().getOutputTypes());
         markedTypes.add(Type.BIGINT);
@@ -59,7 +66,12 @@ public final class WindowOperator implements Operator {
 
     @Override
     public void addInput(Batch batch) {
-        Batch markedRows = marker.markBoundaries(batch, buffer.getRows());
+        Batch earlierRows = buffer.getRows();
+        if (earlierRows.rowCount() > 0) {
+            earlierRows.columns().forEach(column -> memory.beginRowReads(column, earlierRows.rowCount() - 1, 1));
+        }
+        Batch markedRows = marker.markBoundaries(batch, earlierRows);
+        memory.endReads();
         int lastStart = BoundaryMarker.findLastPartitionStart(markedRows);
         if (lastStart < 0) {
             startAppend(markedRows);
@@ -84,8 +96,12 @@ public final class WindowOperator implements Operator {
         if (pendingAppend.isCompletedExceptionally()) {
             throw ZaffreException.from(pendingAppend.exceptionNow());
         }
+        if (uncopiedOutput != null) {
+            return copyNextRows(uncopiedOutput);
+        }
         if ((inputFinished || remainingInput != null) && emittedRowCount < buffer.getRowCount()) {
-            return evaluateNextSlice();
+            Batch output = evaluateNextSlice();
+            return memory.hasFiles() ? copyNextRows(output) : output;
         }
         if (remainingInput != null) {
             buffer.clear();
@@ -98,7 +114,7 @@ public final class WindowOperator implements Operator {
 
     @Override
     public boolean isFinished() {
-        return inputFinished && emittedRowCount == buffer.getRowCount();
+        return inputFinished && uncopiedOutput == null && emittedRowCount == buffer.getRowCount();
     }
 
     @Override
@@ -129,12 +145,23 @@ public final class WindowOperator implements Operator {
         });
     }
 
+    private Batch copyNextRows(Batch output) {
+        Batch rows = output.sliceWithin(0, output.rowCount(), RowCursor.MAX_BYTE_COUNT);
+        int count = rows.rowCount();
+        rows.columns().forEach(column -> memory.beginRowReads(column, 0, count));
+        outputCopy.reset();
+        outputCopy.append(rows);
+        memory.endReads();
+        uncopiedOutput = count < output.rowCount() ? output.slice(count, output.rowCount() - count) : null;
+        return outputCopy.build(Batch.NO_SOURCE);
+    }
+
     private Batch evaluateNextSlice() {
         Batch rows = buffer.getRows();
         int count = Math.min(context.getBatchSize(), rows.rowCount() - emittedRowCount);
-        partitions.findGroups(rows, emittedRowCount, count, BoundaryMarker.STARTS_PARTITION);
-        peers.findGroups(rows, emittedRowCount, count, BoundaryMarker.STARTS_PEERS);
-        WindowSlice slice = new WindowSlice(rows, emittedRowCount, count, partitions, peers);
+        partitions.findGroups(rows, emittedRowCount, count, BoundaryMarker.STARTS_PARTITION, memory);
+        peers.findGroups(rows, emittedRowCount, count, BoundaryMarker.STARTS_PEERS, memory);
+        WindowSlice slice = new WindowSlice(rows, emittedRowCount, count, partitions, peers, memory);
         List<Vector> columns = new ArrayList<>();
         for (int columnIndex : node.outputs()) {
             columns.add(rows.getColumn(columnIndex).slice(emittedRowCount, count));
@@ -142,6 +169,7 @@ public final class WindowOperator implements Operator {
         for (int index = 0; index < functions.size(); index++) {
             columns.add(
                     functions.get(index).evaluate(slice, frameFinders.get(index).findFrames(slice)));
+            memory.endReads();
         }
         emittedRowCount += count;
         return new Batch(count, columns);

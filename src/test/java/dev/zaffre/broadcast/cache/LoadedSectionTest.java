@@ -1,12 +1,20 @@
 package dev.zaffre.broadcast.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.broadcast.image.ColumnSection;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.testing.MappedFiles;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of a file's mapping has the effect of a reclaimed page that the disk reads back wrong. */
 class LoadedSectionTest {
@@ -21,9 +29,31 @@ class LoadedSectionTest {
     }
 
     @Test
-    @ExpectedToFail("A section beyond the cache limit is read from its mapped file, whose pages are not verified again")
-    void loadedSectionAboveTheCacheLimitIsIndependentOfItsFile() {
-        assertThat(readAfterDamage(SIZE - 1)).isZero();
+    void damageOfALoadedSectionAboveTheCacheLimitFailsItsReader() {
+        try (CacheNode node = new CacheNode(directory, SIZE - 1);
+                MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            SectionFile file = SectionFile.write(directory, SIZE, Buffer::size);
+            try (SectionCache.Reference reference = node.acquire(node.addSection(file), node)) {
+                Buffer content = (Buffer) reference.getView().join();
+                file.getBuffer().setLong(0, 1);
+
+                assertThatThrownBy(() -> new ColumnSection(content, Type.BIGINT, memory))
+                        .hasMessageContainingAll(directory.toString(), "does not match its checksum");
+                assertThat(file.isDamaged()).isTrue();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void damageDuringEitherWriteOfALargeSectionFailsIt(int damagedWrite) {
+        AtomicInteger writeCount = new AtomicInteger();
+        assertThatThrownBy(() -> SectionFile.writeVerified(directory, 17 << 20, target -> {
+                    target.setLong(0, writeCount.incrementAndGet() == damagedWrite ? 0 : 7);
+                    return SIZE;
+                }))
+                .hasMessageContaining("does not match its checksum");
+        assertThat(MappedFiles.listAddresses(directory)).isEmpty();
     }
 
     private long readAfterDamage(long memoryLimit) {

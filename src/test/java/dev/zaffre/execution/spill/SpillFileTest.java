@@ -82,6 +82,19 @@ final class SpillFileTest {
     }
 
     @Test
+    void intactFrameAtAnotherPositionIsDataCorrupt() throws IOException {
+        SpillRun run = new SpillRun();
+        writeRows(2, 3, run);
+        FileChannel channel = spillChannel.openChannel();
+        ByteBuffer firstFrame = ByteBuffer.allocate((int) channel.size());
+        channel.read(firstFrame, 0);
+        writeRows(3, 4, run);
+        channel.write(firstFrame.flip(), firstFrame.capacity());
+
+        assertThatThrownBy(() -> readRows(run)).hasMessageContaining("checksum is");
+    }
+
+    @Test
     void truncatedFileIsDataCorrupt() throws IOException {
         SpillRun run = new SpillRun();
         writeRows(0, 100, run);
