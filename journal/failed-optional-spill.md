@@ -8,9 +8,13 @@
 any other write error, although the frames were still in memory.
 
 **Fix.** `FrameQueue` keeps the frames of a failed write, and stops spilling. That covers the inboxes and the outbound streams of every
-node. A sort or an aggregation that moves its remaining output to disk consumes its rows as it writes, so its attempt still fails, and is
-repeated without that worker.
+node. The remaining output of a sort, a merge of runs or an aggregation had the same mistake. These consume their rows as they write, so
+`SpillFile` keeps the frames of failed optional writes in memory. The operator then stops spilling, and emits the rows that it has moved
+before the rest.
+
+Failing each of the 203 required writes of a sort, an aggregation, a window and a partitioned join in turn found no further mistake: each
+gave `DISK_FULL`, and freed its memory and files.
 
 **Cost.** Such a query keeps its buffers, as on a full disk.
 
-**Test.** `FrameQueueTest.framesStayInMemoryIfTheirWriteFails`.
+**Tests.** `FrameQueueTest.framesStayInMemoryIfTheirWriteFails` and `FailedWriteTest`.

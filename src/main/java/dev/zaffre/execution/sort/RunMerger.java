@@ -33,6 +33,9 @@ final class RunMerger implements SourceOperator {
     /** Reads the only run that is left. */
     private @Nullable SpillReader lastReader;
 
+    /** Reads the rows that {@link #releaseMemory} merged before a write failed. The rest of {@link #merge} follows them. */
+    private @Nullable SpillReader prefixReader;
+
     private @Nullable SortedMerge merge;
     /** Receives the rows of {@link #merge}, unless that is the last merge. */
     private @Nullable SpillRun target;
@@ -62,6 +65,9 @@ final class RunMerger implements SourceOperator {
 
     @Override
     public @Nullable Batch getOutput() {
+        if (prefixReader != null && !prefixReader.isFinished()) {
+            return prefixReader.getOutput();
+        }
         if (lastReader != null) {
             return lastReader.getOutput();
         }
@@ -87,6 +93,9 @@ final class RunMerger implements SourceOperator {
 
     @Override
     public boolean isFinished() {
+        if (prefixReader != null && !prefixReader.isFinished()) {
+            return false;
+        }
         if (lastReader != null) {
             return lastReader.isFinished();
         }
@@ -95,6 +104,9 @@ final class RunMerger implements SourceOperator {
 
     @Override
     public @Nullable CompletableFuture<?> getBlocker() {
+        if (prefixReader != null && !prefixReader.isFinished()) {
+            return prefixReader.getBlocker();
+        }
         if (lastReader != null) {
             return lastReader.getBlocker();
         }
@@ -111,7 +123,7 @@ final class RunMerger implements SourceOperator {
             return false;
         }
         if (merge != null) {
-            writeMergedRows(merge, target != null ? target : addTarget());
+            writeMergedRows(merge, target != null ? target : addTarget(SpillRun.createOptional()));
         } else if (file.flush()) {
             startMerge();
         }
@@ -144,12 +156,12 @@ final class RunMerger implements SourceOperator {
         unmergedRowCount = unemittedRowCount;
         target = null;
         if (!runs.isEmpty()) {
-            addTarget();
+            addTarget(new SpillRun());
         }
     }
 
-    private SpillRun addTarget() {
-        target = new SpillRun();
+    private SpillRun addTarget(SpillRun run) {
+        target = run;
         runs.add(target);
         return target;
     }
@@ -158,6 +170,11 @@ final class RunMerger implements SourceOperator {
         if (unmergedRowCount == 0 || source.isFinished()) {
             source.close();
             merge = null;
+        } else if (run.isOptional() && file.hasWriteFailed()) {
+            if (file.flush()) {
+                prefixReader = file.createReader(runs.remove());
+                target = null;
+            }
         } else if (file.isWritable()) {
             Batch batch = readBatch(source);
             if (batch != null) {

@@ -10,7 +10,9 @@ import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,8 @@ public final class SpillFile {
     private final OperatorContext context;
     private final SpillChannel channel;
     private final TransferQueue writes = new TransferQueue();
+    /** The frames of optional writes that have failed, by position. They stay in memory. */
+    private final Map<Long, Buffer> unwrittenFrames = new ConcurrentHashMap<>();
     /** Present from a write until the next {@link #flush}. */
     private @Nullable WriteScratch scratch;
 
@@ -78,12 +82,17 @@ public final class SpillFile {
 
     /** Returns a source of the batches of {@code run}. Call it only after {@link #flush} has returned true. */
     public SpillReader createReader(SpillRun run) {
-        return new SpillReader(channel, run, types, context.getMemory());
+        return new SpillReader(channel, run, types, context.getMemory(), unwrittenFrames);
+    }
+
+    /** Returns whether a write of an optional run has failed. That run is still complete, but should not grow. */
+    public boolean hasWriteFailed() {
+        return !unwrittenFrames.isEmpty();
     }
 
     /** Returns whether a spill of {@code byteCount} that could be left out is unlikely to fail. */
     public boolean hasRoomFor(long byteCount) {
-        return channel.hasRoomFor(byteCount);
+        return !hasWriteFailed() && channel.hasRoomFor(byteCount);
     }
 
     private WriteScratch getScratch() {
@@ -97,7 +106,9 @@ public final class SpillFile {
     /** Frees the written frames, and returns whether at most {@code maxCount} remain. */
     private boolean checkPendingWrites(int maxCount) {
         for (Buffer frame = writes.poll(); frame != null; frame = writes.poll()) {
-            context.getMemory().free(frame);
+            if (!unwrittenFrames.containsValue(frame)) {
+                context.getMemory().free(frame);
+            }
         }
         isWaiting = writes.getSize() > maxCount;
         return !isWaiting;
@@ -106,10 +117,18 @@ public final class SpillFile {
     private void writeFrame(Batch batch, SpillRun run) {
         Buffer buffer = context.getMemory().allocate(BatchEncoder.getMaxEncodedSize(batch));
         int byteCount = getScratch().encoder().encode(batch, buffer);
+        long position = channel.getSize();
         // A reader holds decoded values of up to two words, and a merge adds two words for each row.
         run.addFrame(
-                new SpillRun.Frame(channel.getSize(), byteCount, BatchDecoder.getChecksum(buffer)),
+                new SpillRun.Frame(position, byteCount, BatchDecoder.getChecksum(buffer)),
                 16L * (types.size() + 1) * batch.rowCount());
-        writes.add(buffer, channel.startWrite(List.of(buffer.slice(0, byteCount))));
+        CompletableFuture<?> write = channel.startWrite(List.of(buffer.slice(0, byteCount)));
+        if (run.isOptional()) {
+            write = write.exceptionally(_ -> {
+                unwrittenFrames.put(position, buffer);
+                return null;
+            });
+        }
+        writes.add(buffer, write);
     }
 }

@@ -7,6 +7,7 @@ import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class SpillReader implements SourceOperator {
     private final List<SpillRun.Frame> frames;
     private final List<Type> types;
     private final MemoryContext parentMemory;
+    private final Map<Long, Buffer> unwrittenFrames;
     private int emittedFrameCount;
     /** Absent before the first {@link #getOutput} and after {@link #releaseBuffers}. */
     private @Nullable ReadBuffers buffers;
@@ -26,7 +28,13 @@ public final class SpillReader implements SourceOperator {
 
     private record ReadBuffers(MemoryContext memory, BatchDecoder decoder, TransferQueue reads) {}
 
-    SpillReader(SpillChannel channel, SpillRun run, List<Type> types, MemoryContext parentMemory) {
+    SpillReader(
+            SpillChannel channel,
+            SpillRun run,
+            List<Type> types,
+            MemoryContext parentMemory,
+            Map<Long, Buffer> unwrittenFrames) {
+        this.unwrittenFrames = unwrittenFrames;
         this.channel = channel;
         this.types = types;
         this.parentMemory = parentMemory;
@@ -82,7 +90,13 @@ public final class SpillReader implements SourceOperator {
         while (reads.getSize() < Math.min(READ_AHEAD_FRAME_COUNT, frames.size() - emittedFrameCount)) {
             SpillRun.Frame frame = frames.get(emittedFrameCount + reads.getSize());
             Buffer buffer = target.memory().allocate(frame.byteCount());
-            reads.add(buffer, channel.startRead(frame.position(), buffer, frame.checksum()));
+            Buffer unwritten = unwrittenFrames.get(frame.position());
+            if (unwritten == null) {
+                reads.add(buffer, channel.startRead(frame.position(), buffer, frame.checksum()));
+            } else {
+                unwritten.copyTo(0, buffer, 0, buffer.size());
+                reads.add(buffer, CompletableFuture.completedFuture(null));
+            }
         }
     }
 }

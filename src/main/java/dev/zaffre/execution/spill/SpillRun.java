@@ -10,6 +10,18 @@ public final class SpillRun {
 
     private final List<Frame> frames = new ArrayList<>();
     private long readerByteCount;
+    private boolean isOptional;
+
+    /** Returns a run that only saves memory, so a failed write is no error; see {@link SpillFile#hasWriteFailed}. */
+    public static SpillRun createOptional() {
+        SpillRun run = new SpillRun();
+        run.isOptional = true;
+        return run;
+    }
+
+    public boolean isOptional() {
+        return isOptional;
+    }
 
     public boolean isEmpty() {
         return frames.isEmpty();

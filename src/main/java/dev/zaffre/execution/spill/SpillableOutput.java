@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Emits the rows of a cursor. When asked to release memory, it moves the remaining rows to disk and emits them from there. */
+/**
+ * Emits the rows of a cursor. When asked to release memory, it moves the remaining rows to disk and emits them from there. After a
+ * failed write it emits the rows that it has moved, and then the rest of the cursor.
+ */
 public final class SpillableOutput implements SourceOperator {
     /** Less memory than this is not worth a file. */
     private static final long MIN_RELEASED_BYTES = 64 << 10;
@@ -45,10 +48,10 @@ public final class SpillableOutput implements SourceOperator {
 
     @Override
     public @Nullable Batch getOutput() {
-        if (reader != null) {
+        if (reader != null && !reader.isFinished()) {
             return reader.getOutput();
         }
-        if (run != null) {
+        if (run != null && reader == null) {
             continueSpill(run);
             return null;
         }
@@ -61,7 +64,7 @@ public final class SpillableOutput implements SourceOperator {
 
     @Override
     public boolean isFinished() {
-        return run == null ? !cursor.hasRemaining() : reader != null && reader.isFinished();
+        return (run == null || (reader != null && reader.isFinished())) && !cursor.hasRemaining();
     }
 
     @Override
@@ -81,7 +84,7 @@ public final class SpillableOutput implements SourceOperator {
             if (!file.hasRoomFor(residentBytes)) {
                 return false;
             }
-            run = new SpillRun();
+            run = SpillRun.createOptional();
         }
         continueSpill(run);
         return reader == null;
@@ -103,10 +106,12 @@ public final class SpillableOutput implements SourceOperator {
     }
 
     private void continueSpill(SpillRun target) {
-        if (cursor.hasRemaining()) {
+        if (cursor.hasRemaining() && !file.hasWriteFailed()) {
             file.writeNextFrame(cursor, target);
         } else if (file.flush()) {
-            freeRows.run();
+            if (!cursor.hasRemaining()) {
+                freeRows.run();
+            }
             reader = file.createReader(target);
         }
     }
