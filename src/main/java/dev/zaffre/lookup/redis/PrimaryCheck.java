@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.redis;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.cluster.SlotHash;
@@ -7,10 +8,15 @@ import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.models.partitions.ClusterPartitionParser;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Confirms that a connection to a Redis Cluster reads from the current primaries. A replaced primary serves its old rows
  * until it learns of the failover. A failover needs the votes of a majority of the primaries, and each voter lists the former
- * primary as failed or replaced, so any majority reveals it. Thread-safe.
+ * primary as failed or replaced, so any majority reveals it. A takeover needs no votes, so the replicas are asked too. Thread-safe.
  */
 final class PrimaryCheck {
+    private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(1);
+
     private final StatefulRedisClusterConnection<byte[], byte[]> connection;
     private final Set<String> primaryIds;
 
@@ -30,6 +38,9 @@ final class PrimaryCheck {
 
     @GuardedBy("this")
     private long lastPollNanos;
+
+    @GuardedBy("this")
+    private final Map<String, CompletableFuture<Partitions>> lastViewsByReplicaId = new HashMap<>();
 
     PrimaryCheck(StatefulRedisClusterConnection<byte[], byte[]> connection) {
         this.connection = connection;
@@ -60,23 +71,65 @@ final class PrimaryCheck {
             return lastPoll.thenCompose(_ -> findFailedNodes(freshNanos));
         }
         Poll poll = new Poll();
-        lastPoll = poll.result;
         lastPollNanos = System.nanoTime();
+        CompletableFuture<Set<String>> failedIds = poll.result;
+        for (RedisClusterNode node : connection.getPartitions()) {
+            if (!primaryIds.contains(node.getNodeId())) {
+                failedIds = failedIds.thenCombine(
+                        findReplacedPrimaries(node.getNodeId()),
+                        (first, second) -> Sets.union(first, second).immutableCopy());
+            }
+        }
+        lastPoll = failedIds;
         for (String nodeId : primaryIds) {
-            var _ = CompletableFuture.completedFuture(nodeId)
-                    .thenCompose(connection::getConnectionAsync)
-                    .thenCompose(node -> node.async().clusterNodes())
-                    .thenAccept(view -> poll.addView(ClusterPartitionParser.parse(view)))
-                    .whenComplete((_, failure) -> {
-                        if (failure != null) {
-                            poll.addFailure(failure);
-                        }
-                    });
+            var _ = fetchView(nodeId).thenAccept(poll::addView).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    poll.addFailure(failure);
+                }
+            });
         }
         if (primaryIds.isEmpty()) {
             poll.addFailure(new RedisException("no node of the cluster has slots"));
         }
-        return poll.result;
+        return failedIds;
+    }
+
+    /**
+     * Returns the ids of the primaries that {@code replicaId} has replaced. A replica that has not answered its last request is not
+     * awaited, so an unreachable one delays only one poll.
+     */
+    @GuardedBy("this")
+    private CompletableFuture<Set<String>> findReplacedPrimaries(String replicaId) {
+        CompletableFuture<Partitions> lastView = lastViewsByReplicaId.get(replicaId);
+        boolean isAwaited = lastView == null || lastView.state() == Future.State.SUCCESS;
+        CompletableFuture<Partitions> view = lastView == null || lastView.isDone() ? fetchView(replicaId) : lastView;
+        lastViewsByReplicaId.put(replicaId, view);
+        if (!isAwaited) {
+            return CompletableFuture.completedFuture(Set.of());
+        }
+        return view.thenApply(nodes -> listReplacedIds(nodes, replicaId))
+                .orTimeout(REPLICA_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionally(_ -> Set.of());
+    }
+
+    /** A former primary may also list itself instead of its successor, but has the lower configuration epoch. */
+    private Set<String> listReplacedIds(Partitions view, String replicaId) {
+        Set<String> listedIds = listPrimaryIds(view);
+        if (!listedIds.contains(replicaId)) {
+            return Set.of();
+        }
+        long epoch = view.getPartitionByNodeId(replicaId).getConfigEpoch();
+        return connection.getPartitions().stream()
+                .filter(node -> !listedIds.contains(node.getNodeId()) && node.getConfigEpoch() < epoch)
+                .map(RedisClusterNode::getNodeId)
+                .collect(Collectors.toSet());
+    }
+
+    private CompletableFuture<Partitions> fetchView(String nodeId) {
+        return CompletableFuture.completedFuture(nodeId)
+                .thenCompose(connection::getConnectionAsync)
+                .thenCompose(node -> node.async().clusterNodes())
+                .thenApply(ClusterPartitionParser::parse);
     }
 
     private static Set<String> listPrimaryIds(Partitions view) {

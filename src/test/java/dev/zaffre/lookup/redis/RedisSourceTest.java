@@ -294,6 +294,39 @@ class RedisSourceTest {
     }
 
     @Test
+    void aPrimaryThatIsUnawareOfATakeoverIsNotRead() throws IOException {
+        startCluster(1);
+        RedisServer former = servers.getFirst();
+        RedisServer replica = startClusterNode();
+        String replication = "CLUSTER REPLICATE " + former.runCommands("CLUSTER MYID");
+        waitUntil(
+                "the replica knows its primary",
+                () -> replica.runCommands(replication).contains("OK"));
+        waitUntil(
+                "the primary knows its replica",
+                () -> former.runCommands("CLUSTER NODES").contains("slave"));
+        startService("\"cluster\": true, \"endpoints\": [\"" + former.getUri() + "\"]", Map.of("lookup.timeout", "1s"));
+        waitUntil("a lookup succeeds", this::canLookUp);
+
+        // Both nodes drop PONG messages, which announce a takeover. A node sends no PING while one is unanswered.
+        servers.forEach(server ->
+                server.runCommands("CONFIG SET cluster-node-timeout 600000\nDEBUG DROP-CLUSTER-PACKET-FILTER 1"));
+        waitUntil(
+                "the replica awaits a PONG",
+                () -> !replica.runCommands("CLUSTER NODES").contains("master - 0 "));
+        replica.runCommands("CLUSTER FAILOVER TAKEOVER");
+
+        assertThat(servers).allMatch(server -> server.runCommands("ROLE").startsWith("master"));
+        former.runCommands("HSET p:1 age 1");
+        try {
+            assertThat(joinProfiles(List.of(1L), "age")).isEmpty();
+        } catch (ZaffreException e) {
+            // A new connection may adopt the topology of either node.
+            assertThat(e.getCode()).isEqualTo(ErrorCode.LOOKUP_FAILED);
+        }
+    }
+
+    @Test
     void thePrimariesOfKeysStayKnownInAnOutage() throws IOException {
         startCluster(2);
         String expectedId = servers.get(SlotHash.getSlot("p:1") * 2 / SLOT_COUNT)
@@ -399,18 +432,24 @@ class RedisSourceTest {
 
     private void startCluster(int nodeCount) throws IOException {
         for (int index = 0; index < nodeCount; index++) {
-            int busPort = NodeEndpoints.findFreePort();
-            RedisServer server = startServer("--cluster-enabled", "yes", "--cluster-port", "" + busPort);
-            server.runCommands("CLUSTER ADDSLOTSRANGE %d %d"
-                    .formatted(SLOT_COUNT * index / nodeCount, SLOT_COUNT * (index + 1) / nodeCount - 1));
-            if (index > 0) {
-                servers.getFirst().runCommands("CLUSTER MEET 127.0.0.1 " + server.port + " " + busPort);
-            }
+            startClusterNode()
+                    .runCommands("CLUSTER ADDSLOTSRANGE %d %d"
+                            .formatted(SLOT_COUNT * index / nodeCount, SLOT_COUNT * (index + 1) / nodeCount - 1));
         }
         waitUntil(
                 "the cluster serves",
                 () -> servers.stream()
                         .allMatch(server -> server.runCommands("CLUSTER INFO").contains("cluster_state:ok")));
+    }
+
+    private RedisServer startClusterNode() throws IOException {
+        int busPort = NodeEndpoints.findFreePort();
+        RedisServer server = startServer(
+                "--cluster-enabled", "yes", "--cluster-port", "" + busPort, "--enable-debug-command", "local");
+        if (servers.size() > 1) {
+            servers.getFirst().runCommands("CLUSTER MEET 127.0.0.1 " + server.port + " " + busPort);
+        }
+        return server;
     }
 
     private RedisServer startServer(String... options) throws IOException {
