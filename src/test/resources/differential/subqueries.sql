@@ -37,6 +37,8 @@ SELECT a.id FROM orders a WHERE NOT EXISTS (SELECT 1 FROM facts b WHERE b.k = a.
 SELECT a.id, EXISTS (SELECT 1 FROM orders b WHERE b.k = a.k AND a.label <> b.label) FROM items a;
 SELECT a.id, EXISTS (SELECT 1 FROM orders b WHERE b.flag = a.flag AND a.weight >= b.weight AND a.k > 3) FROM items a;
 SELECT id, price > ALL (SELECT price FROM regions), k <= ANY (SELECT k FROM nothing), label <> ANY (SELECT label FROM items) FROM orders;
+SELECT id, k >= ALL (SELECT k - 3 FROM items), k * 1.5 > ALL (SELECT k FROM items WHERE k IS NOT NULL), k < ALL (SELECT k + 1 FROM nothing) FROM orders;
+SELECT id, k * 1.5 > ALL (SELECT k FROM orders o WHERE o.flag = r.flag), k NOT IN (SELECT k FROM orders o WHERE o.flag = r.flag), k = ALL (SELECT k * 0 FROM orders) FROM regions r;
 
 -- A build side is reduced to the keys of a filtered table of the probe side.
 SELECT r.id, (SELECT count(*) FROM facts f WHERE f.k = r.k) FROM regions r WHERE r.id = 3;

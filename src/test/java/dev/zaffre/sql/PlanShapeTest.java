@@ -58,6 +58,22 @@ class PlanShapeTest {
                 .contains("SOURCE: sales, SEMI, Partial -> Hash");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "amount > ALL (SELECT amount FROM sales)",
+                "sale_id >= ALL (SELECT sale_id - 1 FROM sales)",
+                "sale_id * 1.5 > ALL (SELECT sale_id FROM sales)",
+                "sale_id * 1.5 > ALL (SELECT sale_id FROM sales WHERE store_id = s.store_id)"
+            })
+    void quantifiedComparisonReadsOnlyExtremes(String condition) {
+        assertThat(plan("SELECT sale_id FROM sales s WHERE " + condition).images())
+                .hasSize(2)
+                .allSatisfy(image -> assertThat(
+                                ((ImageSpec.QueryImage) image).plan().estimatedRowCount())
+                        .isLessThan(10_000));
+    }
+
     @Test
     void existenceTestWithAnInequalityKeepsOneRowForEachKey() {
         assertThat(PlanPrinter.print(

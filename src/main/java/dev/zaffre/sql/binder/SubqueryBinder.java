@@ -226,7 +226,7 @@ final class SubqueryBinder {
                 || hasLookupWithoutKey(source)
                 || Relations.containsNode(
                         matches,
-                        node -> Relations.listExpressions(node).stream().anyMatch(SubqueryBinder::mayNeedFilter))) {
+                        node -> Relations.listExpressions(node).stream().anyMatch(Scalars::mayNeedFilter))) {
             return Scalars.FALSE;
         }
         // The aggregation hides the columns that the copy shares with the input.
@@ -239,19 +239,6 @@ final class SubqueryBinder {
                         List.of(),
                         Map.of(matchCount, new Aggregation(AggregateCall.Function.COUNT, marker))),
                 test(ScalarFunction.GREATER_THAN, matchCount, Scalars.toLiteral(0)));
-    }
-
-    /** Returns whether {@code value} has a variable divisor or a cast from text, whose invalid rows a later filter may exclude. */
-    private static boolean mayNeedFilter(Expression value) {
-        if (!(value instanceof Expression.Call call) || !Scalars.canFail(call)) {
-            return false;
-        }
-        boolean hasRestrictedDomain = switch (call.function()) {
-            case DIVIDE, MODULO -> !(call.arguments().getLast() instanceof Literal);
-            case CAST -> call.arguments().getFirst().type().equals(Type.VARCHAR);
-            default -> false;
-        };
-        return hasRestrictedDomain || call.arguments().stream().anyMatch(SubqueryBinder::mayNeedFilter);
     }
 
     /** Returns whether {@code relation} reads a lookup table for whose key it has no equality. */

@@ -211,6 +211,19 @@ public final class Scalars {
         };
     }
 
+    /** Returns whether {@code value} has a variable divisor or a cast from text, whose invalid rows a later filter may exclude. */
+    public static boolean mayNeedFilter(Expression value) {
+        if (!(value instanceof Call call) || !canFail(call)) {
+            return false;
+        }
+        boolean hasRestrictedDomain = switch (call.function()) {
+            case DIVIDE, MODULO -> !(call.arguments().getLast() instanceof Literal);
+            case CAST -> call.arguments().getFirst().type().equals(Type.VARCHAR);
+            default -> false;
+        };
+        return hasRestrictedDomain || call.arguments().stream().anyMatch(Scalars::mayNeedFilter);
+    }
+
     /** Returns whether {@code expression} may raise an error, so that it must not move ahead of its guards. */
     public static boolean canFail(Expression expression) {
         if (!(expression instanceof Call call)) {

@@ -2,12 +2,12 @@ package dev.zaffre.sql.optimizer;
 
 import static dev.zaffre.sql.logical.Scalars.or;
 import static dev.zaffre.sql.logical.Scalars.reads;
-import static dev.zaffre.sql.logical.Scalars.substitute;
 
 import dev.zaffre.plan.AggregateCall.Function;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
@@ -17,6 +17,7 @@ import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -52,8 +53,11 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         List<Expression> conditions = new ArrayList<>(join.conditions());
         List<Expression> residual = Relations.extract(
                 conditions, condition -> reads(condition, rightIds) && JoinKey.match(condition, rightIds) == null);
-        if (residual.size() != 1
-                || !(residual.getFirst() instanceof Call comparison)
+        if (residual.size() != 1 || !(residual.getFirst() instanceof Call condition)) {
+            return null;
+        }
+        boolean testsUnknown = condition.function() == ScalarFunction.IS_NULL;
+        if (!((testsUnknown ? condition.arguments().getFirst() : condition) instanceof Call comparison)
                 || !comparison.function().isComparison()) {
             return null;
         }
@@ -61,7 +65,10 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         int operandIndex = reads(operands.getFirst(), rightIds) ? 0 : 1;
         List<ColumnReference> keys = listRightColumns(join, conditions);
         boolean isShared = join.right() instanceof Scan scan && estimator.isShareable(scan.table());
-        if (!(operands.get(operandIndex) instanceof ColumnReference value)
+        Expression operand = operands.get(operandIndex);
+        // The other conditions may exclude the rows for which the operand fails.
+        if (!Scalars.readsOnly(operand, rightIds)
+                || (conditions.isEmpty() ? Scalars.mayNeedFilter(operand) : Scalars.canFail(operand))
                 || reads(operands.get(1 - operandIndex), rightIds)
                 || !(keys.isEmpty() || shouldGroup(join, keys, isShared ? MIN_SHARED_DUPLICATION : MIN_DUPLICATION))) {
             return null;
@@ -71,13 +78,28 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
             case GREATER_THAN, GREATER_THAN_OR_EQUAL -> List.of(operandIndex == 0 ? Function.MAX : Function.MIN);
             default -> List.of(Function.MIN, Function.MAX);
         };
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        ColumnReference value = columns.assign(operand, assignments);
+        // The extremes ignore NULL, so it needs its own group.
+        List<ColumnReference> groupKeys = testsUnknown
+                ? Relations.concatenate(
+                        keys, List.of(columns.assign(Scalars.test(ScalarFunction.IS_NULL, operand), assignments)))
+                : keys;
         Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
         extremes.forEach(function -> aggregations.put(columns.create(value), new Aggregation(function, value)));
         conditions.add(or(aggregations.keySet().stream()
-                .map(extreme -> substitute(comparison, Map.of(value, extreme)))
+                .map(extreme -> Scalars.test(
+                        comparison.function(),
+                        operandIndex == 0 ? extreme : operands.getFirst(),
+                        operandIndex == 0 ? operands.getLast() : extreme))
+                .map(result -> testsUnknown ? Scalars.test(ScalarFunction.IS_NULL, result) : result)
                 .toList()));
         return new Join(
-                join.kind(), join.left(), new Aggregate(join.right(), keys, aggregations), conditions, join.mark());
+                join.kind(),
+                join.left(),
+                new Aggregate(Relations.extend(join.right(), assignments), groupKeys, aggregations),
+                conditions,
+                join.mark());
     }
 
     /** Returns whether {@code keys} repeat on the right side, unless that is a dimension with a shared image. */
