@@ -12,7 +12,9 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.JoinType;
+import dev.zaffre.testing.OperatorHarness;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -190,6 +192,27 @@ class ImageStoreTest {
         lease.close();
 
         waitUntil("the image is freed", this::isEverythingFreed);
+    }
+
+    @Test
+    void snapshotMayExceedTheMaximumSizeAndTheMemoryLimit() {
+        startCluster(1, StoreCluster.UNLIMITED, Map.of("broadcast.max_size", "64KB"));
+        ImageSpec.QueryImage subquery = table.createSubquerySpec(KEY);
+        ImageDescriptor descriptor = cluster.acquireLease(
+                        new ImageSpec.QueryImage(subquery.id(), subquery.plan(), List.of(), true))
+                .getDescriptors()
+                .get(TestTable.IMAGE_ID);
+        BitSet columnIndexes = new BitSet();
+        columnIndexes.set(0);
+        long memoryLimit = descriptor.columns().getFirst().id().size() / 2;
+
+        try (OperatorHarness harness = new OperatorHarness(1, memoryLimit, root);
+                ImageHandle handle = cluster.workers
+                        .getFirst()
+                        .store()
+                        .openImage(descriptor, List.of(), columnIndexes, harness.getFragment())) {
+            assertThat(handle.getImage().join().index().getRowCount()).isEqualTo(5_000);
+        }
     }
 
     @Test

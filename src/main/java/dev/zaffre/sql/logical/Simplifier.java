@@ -89,6 +89,13 @@ final class Simplifier {
             return dominant;
         }
         List<Expression> operands = List.copyOf(distinctOperands);
+        ScalarFunction decisiveTest =
+                call.function() == ScalarFunction.OR ? ScalarFunction.IS_NULL : ScalarFunction.IS_NOT_NULL;
+        List<Expression> pruned = NullBranches.removeBranches(
+                operands, value -> distinctOperands.contains(new Call(decisiveTest, List.of(value), Type.BOOLEAN)));
+        if (!pruned.equals(operands)) {
+            return Scalars.call(call.function(), Type.BOOLEAN, pruned);
+        }
         if (call.function() == ScalarFunction.OR && operands.size() > 1) {
             Expression factored = factorCommonConjuncts(operands);
             if (factored != null) {
@@ -152,8 +159,14 @@ final class Simplifier {
                 arguments.addAll(call.arguments().subList(i, i + 2));
             }
         }
-        arguments.add(otherwise);
-        return arguments.size() == 1 ? otherwise : new Call(ScalarFunction.CASE, arguments, call.type());
+        arguments.addAll(NullBranches.removeBranches(
+                List.of(otherwise), value -> hasCondition(arguments, test(ScalarFunction.IS_NULL, value))));
+        return arguments.size() == 1 ? arguments.getFirst() : new Call(ScalarFunction.CASE, arguments, call.type());
+    }
+
+    /** {@code branches} alternates between conditions and results. */
+    private static boolean hasCondition(List<Expression> branches, Expression condition) {
+        return branches.indexOf(condition) % 2 == 0;
     }
 
     private static Expression simplifyCoalesce(Call call) {

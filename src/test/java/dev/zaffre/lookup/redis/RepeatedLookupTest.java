@@ -173,6 +173,13 @@ class RepeatedLookupTest {
                         + " SELECT count(*) FROM t a JOIN t b USING (score, r)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"id IS NULL OR %s", "%s OR id IS NULL", "CASE WHEN id IS NULL THEN true ELSE %s END"})
+    void notInSearchesNoKeysIfANullTestDecidesTheResult(String condition) throws IOException {
+        everyEvaluationSeesTheSameThreeRows("SELECT count(*) FROM orders WHERE position IN (1, 2, 199999) AND ("
+                + condition.formatted("id NOT IN (SELECT id FROM customer WHERE age > 150)") + ")");
+    }
+
     /** A search of all keys would fail on the invalid age of customer 150000. */
     @ParameterizedTest
     @ValueSource(
