@@ -66,6 +66,10 @@ final class FileRewriter {
     /** The new file, assigned to no worker; none if no row remains, or if the removal matched no row and {@code isUnchanged}. */
     record Outputs(boolean isUnchanged, List<Manifest.Entry> entries) {}
 
+    private interface RowConsumer {
+        void acceptRows(Batch batch, int[] selectedRows) throws IOException;
+    }
+
     private final StorageDirectory directory;
     private final FileStore files;
     private final Semaphore permits;
@@ -124,15 +128,17 @@ final class FileRewriter {
             for (Manifest.Entry input : request.inputs()) {
                 LocalFile file = files.getFile(input.fileId());
                 for (int splitIndex = 0; splitIndex < file.getIndex().getSplitCount(); splitIndex++) {
-                    int firstRow = split.getRowCount();
-                    appendRemainingRows(file, splitIndex, columns, request.removal(), split);
-                    Batch rows = split.build(Batch.NO_SOURCE);
-                    renumberRequests(rows, firstRow, input.requestIds(), indexesByRequestId);
-                    if (request.inputs().size() == 1
-                            || rows.rowCount() >= MIN_SPLIT_ROW_COUNT
-                            || split.getByteCount() >= MIN_SPLIT_SIZE) {
-                        flushSplit(split, writer);
-                    }
+                    readRemainingRows(file, splitIndex, columns, request.removal(), (batch, selectedRows) -> {
+                        int firstRow = split.getRowCount();
+                        split.appendRows(batch, selectedRows, selectedRows.length);
+                        Batch rows = split.build(Batch.NO_SOURCE);
+                        renumberRequests(rows, firstRow, input.requestIds(), indexesByRequestId);
+                        if (request.inputs().size() == 1
+                                || rows.rowCount() >= MIN_SPLIT_ROW_COUNT
+                                || split.getByteCount() >= MIN_SPLIT_SIZE) {
+                            flushSplit(split, writer);
+                        }
+                    });
                 }
             }
             flushSplit(split, writer);
@@ -147,18 +153,21 @@ final class FileRewriter {
         }
     }
 
-    private static void appendRemainingRows(
-            LocalFile file,
-            int splitIndex,
-            List<Column> columns,
-            PlanNode.@Nullable Scan removal,
-            BatchBuilder target) {
+    private static void readRemainingRows(
+            LocalFile file, int splitIndex, List<Column> columns, PlanNode.@Nullable Scan removal, RowConsumer consumer)
+            throws IOException {
         BitSet selection = removal == null ? new BitSet() : findMatches(file, splitIndex, removal);
         selection.flip(0, file.getIndex().getRowCount(splitIndex));
-        int[] rows = selection.stream().toArray();
-        if (rows.length > 0) {
+        if (!selection.isEmpty()) {
             try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-                target.appendRows(readSplit(file, splitIndex, columns, memory), rows, rows.length);
+                int firstRow = 0;
+                for (Batch part : SegmentWriter.divideForCopy(readSplit(file, splitIndex, columns, memory))) {
+                    consumer.acceptRows(
+                            part,
+                            selection.get(firstRow, firstRow + part.rowCount()).stream()
+                                    .toArray());
+                    firstRow += part.rowCount();
+                }
             }
         }
     }

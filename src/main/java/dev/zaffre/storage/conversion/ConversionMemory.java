@@ -3,7 +3,6 @@ package dev.zaffre.storage.conversion;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.storage.manifest.FileIndex;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 
@@ -16,9 +15,8 @@ public final class ConversionMemory implements AutoCloseable {
 
     /** Blocks until there is memory to write a file, one of the splits with the decoded {@code splitSizes} at a time. */
     public ConversionMemory(LongStream splitSizes, boolean isSorted) {
-        LongSummaryStatistics sizes = splitSizes.summaryStatistics();
-        long bytes =
-                Math.max(0, sizes.getMax()) + (isSorted ? Math.min(sizes.getSum(), SegmentWriter.MAX_RUN_SIZE) : 0);
+        // A run expands dictionaries, so a file of any size may fill it.
+        long bytes = splitSizes.max().orElse(0) + (isSorted ? SegmentWriter.MAX_RUN_SIZE : 0);
         megabytes = Math.clamp(bytes >> 20, 1, LIMIT_MEGABYTES);
         FREE_MEGABYTES.acquireUninterruptibly(megabytes);
     }

@@ -76,11 +76,18 @@ public final class SegmentWriter implements AutoCloseable {
             writeSplits(batch);
             return;
         }
-        run.append(batch);
-        runBatchSizes.add(batch.rowCount());
-        if (run.getByteCount() >= MAX_RUN_SIZE || run.getRowCount() >= MAX_RUN_ROW_COUNT) {
-            writeRun();
+        for (Batch part : divideForCopy(batch)) {
+            run.append(part);
+            runBatchSizes.add(part.rowCount());
+            if (run.getByteCount() >= MAX_RUN_SIZE || run.getRowCount() >= MAX_RUN_ROW_COUNT) {
+                writeRun();
+            }
         }
+    }
+
+    /** Returns views of {@code batch} whose copies have a bounded size, although a copy expands dictionaries. */
+    public static List<Batch> divideForCopy(Batch batch) {
+        return divideRows(batch, Integer.MAX_VALUE, MAX_RUN_SIZE / 2);
     }
 
     /** Completes the file, without syncing it. {@code name} is that of its {@link DataFile}. */
@@ -123,22 +130,29 @@ public final class SegmentWriter implements AutoCloseable {
     }
 
     private void writeSplits(Batch batch) throws IOException {
+        for (Batch part : divideRows(batch, MAX_SPLIT_ROW_COUNT, MAX_SPLIT_SIZE)) {
+            writeSplit(part);
+        }
+    }
+
+    private static List<Batch> divideRows(Batch batch, int maxRowCount, long maxByteCount) {
         int rowCount = batch.rowCount();
         long byteCount = batch.columns().stream()
                 .mapToLong(vector ->
                         8L * rowCount + (vector.getLayout() == Layout.STRING ? vector.sumStringLengths(rowCount) : 0))
                 .sum();
         long partCount = Math.min(
-                rowCount,
-                Math.max(Math.ceilDiv(rowCount, MAX_SPLIT_ROW_COUNT), Math.ceilDiv(byteCount, MAX_SPLIT_SIZE)));
+                rowCount, Math.max(Math.ceilDiv(rowCount, maxRowCount), Math.ceilDiv(byteCount, maxByteCount)));
         if (partCount == 1) {
-            writeSplit(batch);
-            return;
+            return List.of(batch);
         }
+        List<Batch> parts = new ArrayList<>();
         for (long part = 0; part < partCount; part++) {
             int firstRow = (int) (rowCount * part / partCount);
-            writeSplits(batch.slice(firstRow, (int) (rowCount * (part + 1) / partCount) - firstRow));
+            Batch slice = batch.slice(firstRow, (int) (rowCount * (part + 1) / partCount) - firstRow);
+            parts.addAll(divideRows(slice, maxRowCount, maxByteCount));
         }
+        return parts;
     }
 
     private void writeSplit(Batch batch) throws IOException {

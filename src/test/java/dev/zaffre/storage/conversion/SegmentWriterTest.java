@@ -6,8 +6,10 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.storage.SourceTable;
 import dev.zaffre.storage.manifest.FileIndex;
 import dev.zaffre.storage.manifest.ValueOrder;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.RandomRows;
 import java.io.IOException;
@@ -70,6 +72,26 @@ final class SegmentWriterTest {
             assertThat(index.getSplitCount()).isEqualTo(2);
             assertThat(index.file().size()).isLessThan(1 << 20);
             assertThat(readRows(path, index).equals(rows)).isTrue();
+        }
+    }
+
+    /** The strings have 210 MB outside their dictionary. Each run starts with the least key. */
+    @Test
+    void aSplitOfDictionaryStringsIsSortedInBoundedRuns() throws IOException {
+        DuckDb.writeParquet(
+                directory.resolve("t/a.parquet"), "SELECT range % 2 AS k, repeat('x', 2100) AS s FROM range(100000)");
+        SourceTable source = SourceTable.open(directory.resolve("t"));
+        List<Column> columns = source.getColumns();
+        try (SegmentWriter writer = new SegmentWriter(directory.resolve("segment"), columns, List.of("k"))) {
+            writer.writeRows(source.readSplit(0, columns, harness.getFragment().memory()));
+
+            FileIndex index = writer.finishFile("t/a");
+
+            assertThat(IntStream.range(0, index.getSplitCount())
+                            .mapToObj(split -> index.getStatistics(split, columns.getFirst())))
+                    .containsSubsequence(
+                            index.getStatistics(index.getSplitCount() - 1, columns.getFirst()),
+                            index.getStatistics(0, columns.getFirst()));
         }
     }
 
