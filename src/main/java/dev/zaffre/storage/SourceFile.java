@@ -80,7 +80,7 @@ record SourceFile(
                     parquet.columnNames(),
                     index.file().id(),
                     units);
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | InternalError e) {
             throw DataFile.createReadError(name, e);
         }
     }
@@ -89,7 +89,7 @@ record SourceFile(
     static long computeFileId(Path path, String name) {
         try (Arena arena = Arena.ofConfined()) {
             return DataFile.compute(name, ParquetFile.mapFile(path, arena)).id();
-        } catch (IOException e) {
+        } catch (IOException | InternalError e) {
             throw DataFile.createReadError(name, e);
         }
     }
@@ -111,6 +111,11 @@ record SourceFile(
                 columnNames,
                 sourceFileId,
                 durationUnits);
+    }
+
+    /** Returns this converted file under an id that also depends on the columns that the conversion has left out. */
+    SourceFile withUnsupportedColumnsInId() {
+        return withSalt(index().listColumns().size() < columnNames.size() ? sourceFileId : 0);
     }
 
     /** Returns the same file under another id, unless {@code salt} is 0. */

@@ -30,8 +30,11 @@ public record DataFile(long id, String name, long size, int[] blockChecksums) {
         MessageDigest digest = ContentHash.createDigest();
         digest.update((name + '\0').getBytes(StandardCharsets.UTF_8));
         int[] checksums = new int[Math.toIntExact(Math.ceilDiv(content.byteSize(), BLOCK_SIZE))];
+        MemorySegment buffer = MemorySegment.ofArray(new byte[BLOCK_SIZE]);
         for (int index = 0; index < checksums.length; index++) {
-            MemorySegment block = getBlock(content, index);
+            // If a mapped file is truncated, a copy throws, but a checksum's intrinsic ends the process.
+            MemorySegment source = getBlock(content, index);
+            MemorySegment block = buffer.asSlice(0, source.byteSize()).copyFrom(source);
             digest.update(block.asByteBuffer());
             checksums[index] = computeChecksum(block);
         }
@@ -56,6 +59,7 @@ public record DataFile(long id, String name, long size, int[] blockChecksums) {
         String reason = switch (cause) {
             case ZaffreException categorized -> categorized.getMessage();
             case IOException error -> IoErrors.describeError(error);
+            case InternalError _ -> "it was truncated or became unreadable during the import";
             default -> "its content is malformed";
         };
         return new ZaffreException(code, "Cannot read file " + fileName + ": " + reason, cause);

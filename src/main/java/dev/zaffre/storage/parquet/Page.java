@@ -2,10 +2,12 @@ package dev.zaffre.storage.parquet;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
@@ -32,7 +34,8 @@ record Page(PageHeader header, MemorySegment body, long offset, long endOffset) 
         MemorySegment body = bytes.asSlice(input.offset, size);
         if (header.isSetCrc()) {
             CRC32 checksum = new CRC32();
-            checksum.update(body.asByteBuffer());
+            // The stream copies, because the intrinsic must not read a mapped file that may be truncated.
+            ByteStreams.exhaust(new CheckedInputStream(new SegmentInputStream(body, 0), checksum));
             if ((int) checksum.getValue() != header.getCrc()) {
                 throw new IOException("the page at offset " + offset + " does not match its CRC");
             }

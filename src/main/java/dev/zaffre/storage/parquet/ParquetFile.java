@@ -133,14 +133,10 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
             ChunkPages chunk = new ChunkPages(file, getChunk(rowGroup, field), rowGroup.getNum_rows());
             for (SplitLayout split : divideRowGroup(rowGroup, List.of(chunk))) {
                 ChunkLocation location = split.chunks().getFirst();
-                ChunkDecoder.Pages pages = new ChunkDecoder.Pages(
-                        file.asSlice(
-                                location.dictionaryPage().offset(),
-                                location.dictionaryPage().length()),
-                        file.asSlice(
-                                location.dataPages().offset(),
-                                location.dataPages().length()));
                 try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+                    ChunkDecoder.Pages pages = new ChunkDecoder.Pages(
+                            copyRange(file, location.dictionaryPage(), memory),
+                            copyRange(file, location.dataPages(), memory));
                     Vector values =
                             ChunkDecoder.decode(field.physicalColumn(), location, split.rowCount(), pages, memory);
                     if (!IntStream.range(0, split.rowCount()).allMatch(values::isNull)) {
@@ -150,6 +146,11 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
             }
         }
         return true;
+    }
+
+    /** A native decompressor would end the process if the mapped {@code file} were truncated. */
+    private static MemorySegment copyRange(MemorySegment file, ChunkLocation.ByteRange range, MemoryContext memory) {
+        return memory.allocate(range.length()).asSegment().copyFrom(file.asSlice(range.offset(), range.length()));
     }
 
     private static FileMetaData readFooter(MemorySegment file) throws IOException {
