@@ -18,19 +18,35 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the {@code column=value} directories of source files, also above the source and behind symbolic links. */
 final class PartitionPaths {
-    /** One path to a file; {@code isDirect} if it has no symbolic link below the source. */
-    private record Alias(Path path, String relativeName, Path realPath, boolean isDirect) {
+    /** The limit of Linux for the symbolic links of one path. */
+    private static final int MAX_LINK_COUNT = 40;
+
+    /**
+     * One path to a file.
+     *
+     * @param resolutionSteps the path below the real source, followed by the path after each of its symbolic links
+     */
+    private record Alias(Path path, String relativeName, Path realPath, List<Path> resolutionSteps) {
+        boolean isDirect() {
+            return resolutionSteps.size() == 1;
+        }
+
         /** Returns whether this is only a shortcut to {@code other}, as {@code latest} is to {@code day=3}. */
         boolean isShortcutTo(Alias other) {
             var values = Partitions.parseValues("/" + relativeName).entrySet();
             var otherValues = Partitions.parseValues("/" + other.relativeName).entrySet();
             return otherValues.containsAll(values)
-                    && (otherValues.size() > values.size() || (other.isDirect && !isDirect));
+                    && (otherValues.size() > values.size()
+                            || (other.isDirect() && !isDirect())
+                            || resolutionSteps.indexOf(other.resolutionSteps.getFirst()) > 0);
         }
     }
 
@@ -48,23 +64,53 @@ final class PartitionPaths {
                     Path realPath = getRealPath(path);
                     requireUtf8(relative.resolveSibling(""));
                     return new Alias(
-                            path, relative.toString(), realPath, realPath.equals(realDirectory.resolve(relative)));
+                            path, relative.toString(), realPath, listResolutionSteps(realDirectory.resolve(relative)));
                 })
                 .toList();
         Map<Path, List<Alias>> aliasesByRealPath = aliases.stream().collect(Collectors.groupingBy(Alias::realPath));
-        String prefix = getTrailingPrefix(resolvePartitionLinks(directory));
+        String prefix = joinDirectories(listTrailingPartitions(resolvePartitionLinks(directory)));
         Map<Path, String> names = new LinkedHashMap<>();
         for (Alias alias : aliases) {
             if (requireNonNull(aliasesByRealPath.get(alias.realPath())).stream().noneMatch(alias::isShortcutTo)) {
                 String name = prefix + alias.relativeName();
-                boolean usesTarget =
-                        !alias.isDirect() && Partitions.parseValues("/" + name).isEmpty();
-                names.put(
-                        alias.path(),
-                        (usesTarget ? getTrailingPrefix(alias.realPath().resolveSibling("")) : "") + name);
+                names.put(alias.path(), alias.isDirect() ? name : getTargetPrefix(alias, name) + name);
             }
         }
         return names;
+    }
+
+    /** Returns the partition directories behind the links of {@code alias} for the columns that {@code name} lacks. */
+    private static String getTargetPrefix(Alias alias, String name) {
+        Set<String> columnNames = Partitions.parseValues("/" + name).keySet();
+        Path target = columnNames.isEmpty() ? alias.realPath() : resolvePartitionLinks(alias.path());
+        return joinDirectories(listTrailingPartitions(target.resolveSibling("")).stream()
+                .filter(directoryName -> !namesAnyColumn(directoryName, columnNames))
+                .toList());
+    }
+
+    private static List<Path> listResolutionSteps(Path path) {
+        return Stream.iterate(
+                        Optional.of(path), Optional::isPresent, step -> step.flatMap(PartitionPaths::resolveFirstLink))
+                .limit(MAX_LINK_COUNT)
+                .map(Optional::orElseThrow)
+                .toList();
+    }
+
+    private static Optional<Path> resolveFirstLink(Path path) {
+        Path prefix = requireNonNull(path.getRoot());
+        for (Path component : path) {
+            prefix = prefix.resolve(component);
+            if (Files.isSymbolicLink(prefix)) {
+                try {
+                    return Optional.of(prefix.resolveSibling(Files.readSymbolicLink(prefix))
+                            .resolve(prefix.relativize(path))
+                            .normalize());
+                } catch (IOException e) {
+                    throw DataFile.createReadError(path.toString(), e);
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns the directories of {@code source} that name one of {@code columns}, and are followed by a plain name. */
@@ -75,9 +121,10 @@ final class PartitionPaths {
         return selectDirectories(outer.reversed(), columns);
     }
 
-    /** Returns whether {@code table} is empty, or has a file below a partition directory for the same column as {@code directoryName}. */
+    /** Returns whether {@code table} is empty, or has had a file below a partition directory for the same column as {@code directoryName}. */
     static boolean namesPartitionColumn(String directoryName, Manifest table) {
         return table.schema().rowCount() == 0
+                || namesAnyColumn(directoryName, table.replacedPartitionColumns())
                 || table.parts().stream()
                         .flatMap(part -> part.entries().stream())
                         .anyMatch(entry -> namesAnyColumn(
@@ -110,12 +157,12 @@ final class PartitionPaths {
     }
 
     /** Returns the consecutive partition directories at the end of {@code directory}. */
-    private static String getTrailingPrefix(Path directory) {
+    private static List<String> listTrailingPartitions(Path directory) {
         List<Path> trailing = Lists.newArrayList(directory).reversed().stream()
                 .takeWhile(component -> isPartition(component.toString()))
                 .toList();
         trailing.forEach(PartitionPaths::requireUtf8);
-        return joinDirectories(Lists.transform(trailing.reversed(), Path::toString));
+        return Lists.transform(trailing.reversed(), Path::toString);
     }
 
     /** Follows the symbolic links in {@code directory} that have a plain name and lead to a partition directory. */

@@ -158,6 +158,14 @@ public final class SourceTable {
         }
     }
 
+    SourceTable withUnsupportedColumnsInIds() {
+        return new SourceTable(
+                name,
+                options,
+                files.stream().map(SourceFile::withUnsupportedColumnsInId).toList(),
+                earlierFileIds);
+    }
+
     /** Returns the columns of a supported type. */
     public List<Column> getColumns() {
         return MergedSchema.listColumns(typesByName);

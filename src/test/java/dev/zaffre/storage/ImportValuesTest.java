@@ -61,6 +61,29 @@ class ImportValuesTest {
     }
 
     @Test
+    void aLinkToAPartitionWithNestedPartitionsHasItsValue() throws IOException {
+        writeFile("export/day=3/hour=4/a.parquet", "SELECT 1 AS v");
+        Files.createSymbolicLink(
+                Files.createDirectory(directory.resolve("recent")).resolve("latest"), Path.of("../export/day=3"));
+
+        addTable("recent");
+
+        assertThat(readRows()).hasToString("[[1, 3, 4]]");
+    }
+
+    @Test
+    void aLinkToAnImportedLinkCountsOnce() throws IOException {
+        writeFile("disk/a.parquet", "SELECT 1 AS v");
+        Path source = Files.createDirectory(directory.resolve("export"));
+        Files.createSymbolicLink(source.resolve("monday"), Path.of("../disk"));
+        Files.createSymbolicLink(source.resolve("latest"), Path.of("monday"));
+
+        addTable("export");
+
+        assertThat(readRows()).hasToString("[[1]]");
+    }
+
+    @Test
     void aLinkIntoADeltaLakeTableIsRefused() throws IOException {
         writeFile("lake/day=1/a.parquet", "SELECT 1 AS v");
         Files.createDirectory(directory.resolve("lake/_delta_log"));
@@ -206,6 +229,20 @@ class ImportValuesTest {
         appendFiles("export/day=6/batch");
 
         assertThat(readRows()).hasToString("[[2, 6]]");
+    }
+
+    @Test
+    void anOuterPartitionDirectoryAppliesAfterAllPartitionedFilesAreReplaced() {
+        writeFile("export/day=1/a.parquet", "SELECT 1 AS v");
+        writeFile("late/a.parquet", "SELECT 2 AS v, 1::BIGINT AS day");
+        writeFile("export/day=6/batch/a.parquet", "SELECT 3 AS v");
+        addTable("export/day=1");
+        appendFiles("late");
+        cluster.call(StorageCluster.WRITER, TableAdministration.DELETE_ROWS, new Deletion(getTableName(), "v = 1"));
+
+        appendFiles("export/day=6/batch");
+
+        assertThat(readRows()).hasToString("[[2, 1], [3, 6]]");
     }
 
     @Test

@@ -101,6 +101,19 @@ class ShardImportTest {
         assertThat(hasTable(cluster.getWriter())).isFalse();
     }
 
+    @Test
+    void filesThatDifferOnlyInAnUnsupportedColumnAreDistinct() {
+        for (int index = 0; index < 3; index++) {
+            DuckDb.writeParquet(
+                    getShardDirectory(index).resolve("extra.parquet"),
+                    "SELECT -1 AS id, {'host': %d} AS payload".formatted(index % 2));
+        }
+
+        cluster.changeTable(WRITER, IMPORT);
+
+        assertThat(listSplits()).hasSize(FILE_COUNT + 2);
+    }
+
     private Path getShardDirectory(int workerIndex) {
         return cluster.getNodeDirectory(WORKER_IDS.get(workerIndex)).resolve("shard");
     }

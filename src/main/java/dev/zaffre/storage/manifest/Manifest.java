@@ -21,6 +21,7 @@ import java.util.Map;
  * @param parts the files in table order; consecutive versions share the parts that a change does not touch
  * @param namedRequests the recent appends with an explicit request id, oldest first
  * @param deletedRequestIds the {@link Entry#requestIds} of source files without remaining rows, whose appends still have rows
+ * @param replacedPartitionColumns the partition columns in the names of files that were rewritten or deleted
  */
 public record Manifest(
         TableSchema schema,
@@ -30,7 +31,8 @@ public record Manifest(
         List<ManifestPart> parts,
         List<NamedRequest> namedRequests,
         List<ColumnUnit> durationUnits,
-        List<String> deletedRequestIds) {
+        List<String> deletedRequestIds,
+        List<String> replacedPartitionColumns) {
     /** Separates the fields of each of {@link Entry#requestIds}, of which the last identifies a source file. */
     public static final String REQUEST_ID_SEPARATOR = ":";
 
@@ -40,7 +42,7 @@ public record Manifest(
             List<String> clusteringKey,
             boolean isModified,
             List<ManifestPart> parts) {
-        this(schema, replicaCount, clusteringKey, isModified, parts, List.of(), List.of(), List.of());
+        this(schema, replicaCount, clusteringKey, isModified, parts, List.of(), List.of(), List.of(), List.of());
     }
 
     /**
@@ -150,7 +152,8 @@ public record Manifest(
                 newParts,
                 namedRequests,
                 durationUnits,
-                deletedRequestIds);
+                deletedRequestIds,
+                replacedPartitionColumns);
     }
 
     public Manifest withReplicaCount(int newReplicaCount) {
@@ -162,21 +165,46 @@ public record Manifest(
                 parts,
                 namedRequests,
                 durationUnits,
-                deletedRequestIds);
+                deletedRequestIds,
+                replacedPartitionColumns);
     }
 
     public Manifest withClusteringKey(List<String> newKey) {
         return new Manifest(
-                schema, replicaCount, newKey, isModified, parts, namedRequests, durationUnits, deletedRequestIds);
+                schema,
+                replicaCount,
+                newKey,
+                isModified,
+                parts,
+                namedRequests,
+                durationUnits,
+                deletedRequestIds,
+                replacedPartitionColumns);
     }
 
     public Manifest withNamedRequests(List<NamedRequest> newRequests) {
         return new Manifest(
-                schema, replicaCount, clusteringKey, isModified, parts, newRequests, durationUnits, deletedRequestIds);
+                schema,
+                replicaCount,
+                clusteringKey,
+                isModified,
+                parts,
+                newRequests,
+                durationUnits,
+                deletedRequestIds,
+                replacedPartitionColumns);
     }
 
     public Manifest withDurationUnits(List<ColumnUnit> newUnits) {
         return new Manifest(
-                schema, replicaCount, clusteringKey, isModified, parts, namedRequests, newUnits, deletedRequestIds);
+                schema,
+                replicaCount,
+                clusteringKey,
+                isModified,
+                parts,
+                namedRequests,
+                newUnits,
+                deletedRequestIds,
+                replacedPartitionColumns);
     }
 }

@@ -36,7 +36,8 @@ public final class ManifestCodec {
             boolean isModified,
             @Nullable List<NamedRequest> namedRequests,
             @Nullable List<ColumnUnit> durationUnits,
-            @Nullable List<String> deletedRequestIds) {
+            @Nullable List<String> deletedRequestIds,
+            @Nullable List<String> replacedPartitionColumns) {
         Header {
             requireNonNull(schema, "schema");
             clusteringKey = List.copyOf(clusteringKey);
@@ -56,7 +57,8 @@ public final class ManifestCodec {
                         manifest.isModified(),
                         manifest.namedRequests(),
                         manifest.durationUnits(),
-                        manifest.deletedRequestIds()),
+                        manifest.deletedRequestIds(),
+                        manifest.replacedPartitionColumns()),
                 newBlobs));
         for (ManifestPart part : manifest.parts()) {
             blobIds.add(part.blobId() != null ? part.blobId() : addBlob(part, newBlobs));
@@ -95,7 +97,8 @@ public final class ManifestCodec {
                 List.copyOf(parts),
                 requireNonNullElse(header.namedRequests(), List.of()),
                 requireNonNullElse(header.durationUnits(), List.of()),
-                requireNonNullElse(header.deletedRequestIds(), List.of()));
+                requireNonNullElse(header.deletedRequestIds(), List.of()),
+                requireNonNullElse(header.replacedPartitionColumns(), List.of()));
     }
 
     private static ManifestPart compactPart(ManifestPart part, String blobId) {

@@ -18,6 +18,7 @@ public final class ManifestRevision {
     private final Map<Long, List<Manifest.Entry>> replacementsByFileId = new HashMap<>();
     private final List<Manifest> sources = new ArrayList<>();
     private final Set<String> replacedRequestIds = new HashSet<>();
+    private final Set<String> replacedPartitionColumns;
     private List<NamedRequest> namedRequests;
     private long removedRowCount;
 
@@ -25,12 +26,15 @@ public final class ManifestRevision {
         this.base = base;
         sources.add(base.getManifest());
         namedRequests = base.getManifest().namedRequests();
+        replacedPartitionColumns = new TreeSet<>(base.getManifest().replacedPartitionColumns());
     }
 
     /** Puts {@code outputs}, which have some or all of the rows of {@code inputs}, at the position of the last input. */
     public void replaceFiles(List<Manifest.Entry> inputs, List<Manifest.Entry> outputs) {
         inputs.forEach(input -> replacementsByFileId.put(input.fileId(), List.of()));
         inputs.forEach(input -> replacedRequestIds.addAll(input.requestIds()));
+        inputs.forEach(input -> replacedPartitionColumns.addAll(
+                Partitions.parseValues(input.name()).keySet()));
         replacementsByFileId.put(inputs.getLast().fileId(), outputs);
         removedRowCount += Manifest.countRows(inputs) - Manifest.countRows(outputs);
     }
@@ -77,7 +81,8 @@ public final class ManifestRevision {
                 parts,
                 namedRequests,
                 DurationUnits.mergeUnits(Lists.transform(sources, Manifest::durationUnits)),
-                removedRowCount == 0 ? previous.deletedRequestIds() : listDeletedRequestIds(parts));
+                removedRowCount == 0 ? previous.deletedRequestIds() : listDeletedRequestIds(parts),
+                List.copyOf(replacedPartitionColumns));
     }
 
     private List<String> listDeletedRequestIds(List<ManifestPart> parts) {
