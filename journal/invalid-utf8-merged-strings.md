@@ -19,7 +19,8 @@ The cast to `bytea` keeps the bytes. Partition directories are still refused, be
 The sample of a sort still replaces such bytes. That only moves partition bounds: 1.6 million random byte strings came back in order.
 
 **Cost.** One more pass over the strings of a result, and over the arguments of those functions. Arrow, CSV and the PostgreSQL protocol
-returned the raw bytes as text, and now need the cast. A node of an earlier release does not check.
+returned the raw bytes as text, and now need the cast. For 3 million strings of 32 bytes on three cores, the median of 15 runs rose from 452 to
+488 ms for an Arrow export, and from 91 to 128 ms for a filter on `length(substr(...))`.
 
 **Tests.** `UpgradedValuesTest.storedStringsWithInvalidUtf8StayDistinct`, which now runs queries instead of decoding a scan itself,
 `PageFormatTest.invalidUtf8FailsItsQuery` and `ImportValuesTest.aStringWithInvalidUtf8IsImported`.

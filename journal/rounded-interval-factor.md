@@ -8,7 +8,7 @@ An independent test of values multiplied a week by a derived column `quantity / 
 
 **Fix.** `ValueOrigins` follows quotients and averages through every expression and relation. If one reaches a factor, the query is bound
 again with 18 places for all its quotients. Extending only those of the factor would make equal quotients differ. Their products are
-rounded, since 36 places would leave two integer digits. A number of months is rounded to 11 places instead of 9, so that an exact
+rounded, since 36 places would leave two integer digits. A number of months keeps the places of an exact factor, so that an exact
 0.2857142857 times 7 months stays below 2 months, as in PostgreSQL.
 
 **Cost.** Such a query is bound twice, and its quotients need 128 bits and must be below 10^20. Speed was not measured. Where PostgreSQL's

@@ -12,6 +12,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.ParameterType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ record Interval(Expression months, Expression days, Expression microseconds) {
     private static final long SECOND = 1_000_000;
     private static final long DAY = 86_400 * SECOND;
     private static final int DAYS_PER_MONTH = 30;
+    private static final int MIN_MONTH_SCALE = 10;
 
     static ZaffreException createMisuseError() {
         return createUnsupportedError(
@@ -196,7 +198,10 @@ record Interval(Expression months, Expression days, Expression microseconds) {
     Interval multiply(Expression factor) {
         Expression count = Coercions.requireNumber(factor);
         if (!Types.isWholeNumber(count.type())) {
-            return multiplyByFraction(cast(count, Type.DOUBLE));
+            int exactScale = count.type().scale() <= ParameterType.DOUBLE_DIGIT_COUNT
+                    ? count.type().scale()
+                    : 0;
+            return multiplyByFraction(cast(count, Type.DOUBLE), Math.max(MIN_MONTH_SCALE, exactScale));
         }
         UnaryOperator<Expression> scale = field ->
                 isZero(field) ? field : call(ScalarFunction.MULTIPLY, Type.BIGINT, field, cast(count, Type.BIGINT));
@@ -204,9 +209,9 @@ record Interval(Expression months, Expression days, Expression microseconds) {
     }
 
     /** As in PostgreSQL, the fraction of a month becomes days, rounded to 6 digits. {@code factor} is a DOUBLE. */
-    private Interval multiplyByFraction(Expression factor) {
+    private Interval multiplyByFraction(Expression factor, int monthScale) {
         // A quotient may be off in its last digit, but a third of 3 months must be a whole month.
-        Expression monthCount = roundToScale(Arithmetic.multiply(months, factor), 11);
+        Expression monthCount = roundToScale(Arithmetic.multiply(months, factor), monthScale);
         Expression wholeMonths = Functions.bind("trunc", List.of(monthCount));
         Expression carriedDays =
                 Arithmetic.multiply(Arithmetic.subtract(monthCount, wholeMonths), toLiteral(DAYS_PER_MONTH));

@@ -194,6 +194,7 @@ class ParameterDifferentialTest {
             date_part(?, sold_at)             | hour
             date_trunc(?::text, sold_at)      | hour
             to_date('2026 02', ?)             | YYYY MM
+            sold_at + 0.142857142857 * ?::text::interval | 7 months
             ntile(?::int) OVER ()             | 2
             count(*) OVER (ROWS ? PRECEDING)  | 2
             """)
