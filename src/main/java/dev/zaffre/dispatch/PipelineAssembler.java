@@ -13,6 +13,7 @@ import dev.zaffre.exchange.OutputOperator;
 import dev.zaffre.exchange.Partitioner;
 import dev.zaffre.exchange.ReplayOperator;
 import dev.zaffre.exchange.ResultSources;
+import dev.zaffre.exchange.RowHasher;
 import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.LimitOperator;
@@ -149,7 +150,7 @@ final class PipelineAssembler {
         return switch (step) {
             case PlanNode.Values values -> context -> new ValuesOperator(values, context);
             case PlanNode.Project project -> new ProjectOperatorFactory(project);
-            case PlanNode.RandomColumn _ -> RandomColumnOperator::new;
+            case PlanNode.RandomColumn random -> context -> new RandomColumnOperator(random, context);
             case PlanNode.Expand expand -> new ExpandOperatorFactory(expand);
             case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);
             case PlanNode.Sort sort -> new SortFactory(sort);
@@ -177,11 +178,13 @@ final class PipelineAssembler {
         return context -> {
             List<FrameSink> sinks = openSinks(taskIndex, context);
             Partitioner partitioner = createPartitioner(sinks.size(), context);
+            List<Integer> unhashedColumns =
+                    group.route().output() instanceof Output.Gather gather ? gather.unhashedColumns() : List.of();
             return new OutputOperator(
                     group.root().getOutputTypes(),
                     sinks,
                     partitioner,
-                    group.route().hashesRows(),
+                    group.route().hashesRows() ? new RowHasher(unhashedColumns) : null,
                     coverage,
                     context);
         };

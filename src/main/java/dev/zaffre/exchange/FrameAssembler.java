@@ -54,13 +54,13 @@ final class FrameAssembler {
             List<Type> types,
             List<FrameSink> sinks,
             List<Integer> hashKeys,
-            boolean hashesRows,
+            @Nullable RowHasher hasher,
             MemoryContext parentMemory) {
         this.types = types;
         this.sinks = sinks;
         this.hashKeys = hashKeys;
         this.parentMemory = parentMemory;
-        hasher = hashesRows ? new RowHasher() : null;
+        this.hasher = hasher;
         prefersLargeFrames = hasIntegerKey();
         long bufferedBytes = Math.min(MAX_BUFFERED_BYTES, parentMemory.getPool().getLimit() / 128);
         maxFrameSize = Math.clamp(bufferedBytes / sinks.size(), MIN_FRAME_SIZE, MAX_FRAME_SIZE);

@@ -43,24 +43,24 @@ public final class OutputOperator implements Operator {
      * Creates the operator.
      *
      * @param partitioner absent for a single sink
-     * @param hashesRows whether the rows are result rows, whose frames carry a {@link RowHasher} sum
+     * @param hasher present for result rows, whose frames carry its sum
      * @param coverage the splits that this task accounts for, read at the end of its input
      */
     public OutputOperator(
             List<Type> types,
             List<FrameSink> sinks,
             @Nullable Partitioner partitioner,
-            boolean hashesRows,
+            @Nullable RowHasher hasher,
             Supplier<SplitCoverage> coverage,
             OperatorContext context) {
         this.sinks = sinks;
-        this.hashesRows = hashesRows;
+        hashesRows = hasher != null;
         cpuAccount = context.getFragment().cpuAccount();
         queryMemory = context.getFragment().queryMemory();
         this.partitioner = partitioner;
         this.coverage = coverage;
         List<Integer> hashKeys = partitioner == null ? List.of() : partitioner.listHashKeys();
-        assembler = new FrameAssembler(types, sinks, hashKeys, hashesRows, context.getMemory());
+        assembler = new FrameAssembler(types, sinks, hashKeys, hasher, context.getMemory());
         batchSize = context.getBatchSize();
         partitionEnds = new int[sinks.size() + 1];
     }

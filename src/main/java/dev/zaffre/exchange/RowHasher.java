@@ -2,12 +2,21 @@ package dev.zaffre.exchange;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Hashing;
-import dev.zaffre.columnar.Vector;
 import java.util.Arrays;
+import java.util.List;
 
 /** Sums 64-bit hashes of rows. The sum identifies a multiset of rows, however it is ordered or cut into frames. */
 public final class RowHasher {
+    private final List<Integer> unhashedColumns;
     private long[] hashes = new long[0];
+
+    public RowHasher() {
+        this(List.of());
+    }
+
+    public RowHasher(List<Integer> unhashedColumns) {
+        this.unhashedColumns = unhashedColumns;
+    }
 
     public long sumHashes(Batch batch) {
         int rowCount = batch.rowCount();
@@ -15,8 +24,10 @@ public final class RowHasher {
             hashes = new long[rowCount];
         }
         Arrays.fill(hashes, 0, rowCount, 1);
-        for (Vector column : batch.columns()) {
-            Hashing.combineColumn(column, rowCount, hashes);
+        for (int index = 0; index < batch.columns().size(); index++) {
+            if (!unhashedColumns.contains(index)) {
+                Hashing.combineColumn(batch.getColumn(index), rowCount, hashes);
+            }
         }
         long sum = 0;
         for (int row = 0; row < rowCount; row++) {

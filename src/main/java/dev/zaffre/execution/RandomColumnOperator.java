@@ -1,6 +1,7 @@
 package dev.zaffre.execution;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
@@ -8,24 +9,34 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Runs {@link PlanNode.RandomColumn}. */
 public final class RandomColumnOperator extends StreamingOperator {
     private final ScratchVector scratch;
+    private final long seed;
+    private SplittableRandom generator =
+            new SplittableRandom(ThreadLocalRandom.current().nextLong());
+    private int sourceId = Batch.NO_SOURCE;
 
-    public RandomColumnOperator(OperatorContext context) {
+    public RandomColumnOperator(PlanNode.RandomColumn node, OperatorContext context) {
+        seed = node.seed();
         scratch = new ScratchVector(Type.DOUBLE, context.getMemory());
     }
 
     @Override
     protected Batch transform(Batch batch) {
+        if (seed != 0 && batch.sourceId() != sourceId) {
+            sourceId = batch.sourceId();
+            generator = new SplittableRandom(Hashing.combine(seed, sourceId));
+        }
         Buffer values = scratch.prepareValues(batch.rowCount());
         for (int row = 0; row < batch.rowCount(); row++) {
-            values.setDouble(row, ThreadLocalRandom.current().nextDouble());
+            values.setDouble(row, generator.nextDouble());
         }
         List<Vector> columns = new ArrayList<>(batch.columns());
         columns.add(new Vector(Type.DOUBLE, values, null, null));
-        return new Batch(batch.rowCount(), columns);
+        return new Batch(batch.rowCount(), columns, sourceId);
     }
 }

@@ -164,7 +164,8 @@ public final class MemoryArbiter {
     /** Returns the fraction of the pool and of the user's limit at which {@code threshold} applies to {@code query}. */
     double getFraction(PressureThreshold threshold, QueryMemory query, long addedBytes) {
         boolean isWithinShare = isWithinShare(query, addedBytes);
-        return !query.isRestartable() && (isWithinShare || threshold == PressureThreshold.CEILING)
+        boolean hasPriority = !query.isRestartable() || (query.isEmitting() && allUsers.getQueryCount() == 1);
+        return hasPriority && (isWithinShare || threshold == PressureThreshold.CEILING)
                 ? threshold.interactive
                 : getFraction(threshold, query.workload, isWithinShare);
     }

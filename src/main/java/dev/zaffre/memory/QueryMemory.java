@@ -138,6 +138,10 @@ public final class QueryMemory implements AutoCloseable {
         return !(workload.hasUnrepeatableResult() && mayHaveDeliveredRows);
     }
 
+    boolean isEmitting() {
+        return mayHaveDeliveredRows;
+    }
+
     boolean isCheapToRestart() {
         return !mayHaveDeliveredRows
                 && arbiter.getTickCount() - openingTick

@@ -65,8 +65,9 @@ public final class SpillSpace {
     private synchronized void reserveWithinLimit(QueryMemory query, long byteCount) {
         String user = query.workload.user();
         long neededBytes = bytesByQuery.getOrDefault(query, 0L) + byteCount;
-        boolean mayUseAll =
-                !query.isRestartable() || bytesByUser.getOrDefault(user, 0L) + byteCount <= computeUserShare(user);
+        boolean mayUseAll = !query.isRestartable()
+                || (query.isEmitting() && neededBytes > FAIR_SHARE_THRESHOLD * limit)
+                || bytesByUser.getOrDefault(user, 0L) + byteCount <= computeUserShare(user);
         long maxBytes = mayUseAll ? limit : (long) (FAIR_SHARE_THRESHOLD * limit);
         if (byteCount > 0 && usedBytes + byteCount > maxBytes) {
             String limitDescription = "the %s of %s".formatted(limitName, Units.formatSize(limit));

@@ -2,6 +2,7 @@ package dev.zaffre.plan;
 
 import dev.zaffre.columnar.Column;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The build side of broadcast joins. Its {@code id} is unique in a query, nested plans included. */
 public sealed interface ImageSpec {
@@ -12,6 +13,13 @@ public sealed interface ImageSpec {
 
     /** Returns the key, as indexes into the image's columns. */
     List<Integer> keys();
+
+    /** Returns this image with the result of {@code mapper} as its plan, if it has one. */
+    default ImageSpec mapPlan(UnaryOperator<QueryPlan> mapper) {
+        return this instanceof QueryImage image
+                ? new QueryImage(id(), mapper.apply(image.plan()), keys(), image.isSnapshot())
+                : this;
+    }
 
     /** Every row of a table version, shared across queries. {@code columns} holds the keys and the referenced columns. */
     record TableImage(

@@ -12,8 +12,13 @@ public sealed interface Output {
      *
      * @param combiner a chain over a RemoteSource without fragment ids that shrinks these rows and keeps their types, such
      *     as a partial aggregation, a top-N or a limit. Inner nodes of the gather tree run it any number of times.
+     * @param unhashedColumns the columns that the hashes of result rows omit, because another attempt need not repeat them
      */
-    record Gather(@Nullable PlanNode combiner) implements Output {}
+    record Gather(@Nullable PlanNode combiner, List<Integer> unhashedColumns) implements Output {
+        public Gather(@Nullable PlanNode combiner) {
+            this(combiner, List.of());
+        }
+    }
 
     /** To one task, which merges the producers' rows, each in {@code order}, into that order. */
     record Merge(List<SortKey> order) implements Output {}

@@ -7,11 +7,23 @@ public final class PlanChains {
     /** Returns the chain that ends with {@code step}, starting from {@code source}, which has the types of its own source. */
     public static PlanNode replaceSource(PlanNode step, PlanNode source) {
         PlanNode previous = step.input();
-        PlanNode input = previous == null ? source : replaceSource(previous, source);
+        return previous == null ? source : replaceInput(step, replaceSource(previous, source));
+    }
+
+    /** Returns the chain that ends with {@code step}, with {@code replacement} instead of {@code replaced} and its inputs. */
+    public static PlanNode replaceStep(PlanNode step, PlanNode replaced, PlanNode replacement) {
+        PlanNode previous = step.input();
+        return previous == null || step.equals(replaced)
+                ? replacement
+                : replaceInput(step, replaceStep(previous, replaced, replacement));
+    }
+
+    /** Returns {@code step} over {@code input}, which has the types of its own input. A source is replaced itself. */
+    public static PlanNode replaceInput(PlanNode step, PlanNode input) {
         return switch (step) {
-            case PlanNode.Scan _, PlanNode.Values _, PlanNode.RemoteSource _ -> source;
+            case PlanNode.Scan _, PlanNode.Values _, PlanNode.RemoteSource _ -> input;
             case PlanNode.Project project -> new PlanNode.Project(input, project.filter(), project.projections());
-            case PlanNode.RandomColumn _ -> new PlanNode.RandomColumn(input);
+            case PlanNode.RandomColumn random -> new PlanNode.RandomColumn(input, random.seed());
             case PlanNode.Expand expand -> new PlanNode.Expand(input, expand.projectionLists());
             case PlanNode.BroadcastJoin join ->
                 new PlanNode.BroadcastJoin(

@@ -69,8 +69,16 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Adds a random DOUBLE from 0 to below 1 to each row. It is a step so that every expression is deterministic. */
-    record RandomColumn(PlanNode input) implements PlanNode {
+    /**
+     * Adds a random DOUBLE from 0 to below 1 to each row. It is a step so that every expression is deterministic.
+     *
+     * @param seed unless it is 0, a value depends only on it, the split and the row's index among that split's rows
+     */
+    record RandomColumn(PlanNode input, long seed) implements PlanNode {
+        public RandomColumn(PlanNode input) {
+            this(input, 0);
+        }
+
         @Override
         public List<Type> getOutputTypes() {
             return concatenate(input.getOutputTypes(), List.of(Type.DOUBLE));

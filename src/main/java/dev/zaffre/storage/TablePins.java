@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class TablePins {
     void setCurrent(TableSet tables) {
         TableSet previous = current;
         current = tables;
+        retainReleasedWorkers(tables.getState().drainedWorkerIds());
         if (hasOtherPlacement(previous)) {
             changeCount.incrementAndGet();
             retirementListener.run();
@@ -111,12 +113,15 @@ final class TablePins {
                 || pinCounts.keySet().stream().anyMatch(this::hasOtherPlacement);
     }
 
-    /** Counts the pins of the sets in which the worker is not drained. */
+    /** Counts the open snapshots for which the drained worker must wait. */
     synchronized int countPinsThatMayUse(String workerId) {
-        return pinCounts.entrySet().stream()
-                .filter(pin -> !pin.getKey().getState().drainedWorkerIds().contains(workerId))
-                .mapToInt(Map.Entry::getValue)
-                .sum();
+        return (int) startNanosBySnapshot.keySet().stream()
+                .filter(snapshot -> snapshot.mayUseWorker(workerId))
+                .count();
+    }
+
+    private synchronized void retainReleasedWorkers(Set<String> drainedIds) {
+        startNanosBySnapshot.keySet().forEach(snapshot -> snapshot.retainReleasedWorkers(drainedIds));
     }
 
     private boolean hasOtherPlacement(TableSet tables) {

@@ -8,7 +8,11 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The table versions that one query sees. No worker deletes their files until it is closed. Thread-safe. */
@@ -17,13 +21,19 @@ public final class TableSnapshot implements AutoCloseable {
     /** The set that was current, followed by the earlier ones that scans have named. */
     private final List<TableSet> pinnedSets = new CopyOnWriteArrayList<>();
 
+    /** The drained workers that need not wait for the query. */
+    private final Set<String> releasedWorkerIds = ConcurrentHashMap.newKeySet();
+
     @GuardedBy("this")
     private boolean isClosed;
 
     /** Pins {@code proposed}, which is not published yet, or else the current tables. */
     TableSnapshot(TablePins pins, @Nullable TableSet proposed) {
         this.pins = pins;
-        pinnedSets.add(pins.addSnapshot(this, proposed));
+        // A count of the open snapshots must not find this one without its set.
+        synchronized (pins) {
+            pinnedSets.add(pins.addSnapshot(this, proposed));
+        }
     }
 
     /** Returns the stored tables. The list is the same object in every snapshot until a table changes. */
@@ -69,6 +79,35 @@ public final class TableSnapshot implements AutoCloseable {
                 .findFirst()
                 .orElseThrow()
                 .name();
+    }
+
+    /** Returns the drained workers that wait for the query, although {@code getHolders} has another for each of their files. */
+    public Set<String> findAvoidableDrainedWorkers(LongFunction<List<String>> getHolders) {
+        Set<String> drainedIds = pins.getCurrent().getState().drainedWorkerIds();
+        return drainedIds.stream()
+                .filter(this::mayUseWorker)
+                .filter(workerId -> pinnedSets.stream()
+                        .flatMap(tables -> tables.listManifestIndexes().stream())
+                        .flatMap(manifest -> manifest.listEntries(workerId).stream())
+                        .noneMatch(entry -> drainedIds.containsAll(getHolders.apply(entry.fileId()))))
+                .collect(Collectors.toSet());
+    }
+
+    /** Lets the drained workers {@code workerIds} stop. No attempt of the query may be running. */
+    public void releaseWorkers(Set<String> workerIds) {
+        releasedWorkerIds.addAll(workerIds);
+    }
+
+    /** The query may again use a worker whose drain is cancelled. */
+    void retainReleasedWorkers(Set<String> drainedIds) {
+        releasedWorkerIds.retainAll(drainedIds);
+    }
+
+    boolean mayUseWorker(String workerId) {
+        return !releasedWorkerIds.contains(workerId)
+                && pinnedSets.stream()
+                        .anyMatch(
+                                tables -> !tables.getState().drainedWorkerIds().contains(workerId));
     }
 
     @Override

@@ -24,12 +24,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sort that does not fit in the spool, and whose client stops after the first page. */
 @Timeout(180)
@@ -44,6 +44,8 @@ class IdleSortTest {
 
     @TempDir
     Path stateDirectory;
+
+    private final List<String> rows = new ArrayList<>();
 
     @AutoClose
     private TestCluster cluster;
@@ -62,9 +64,6 @@ class IdleSortTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A drain waits for every earlier query that is not spooled",
-            withExceptions = AssertionError.class)
     void aDrainDoesNotWaitForAnIdleSort() throws IOException {
         cluster = TestCluster.start(
                 dataDirectory,
@@ -75,7 +74,7 @@ class IdleSortTest {
         client = cluster.createClient();
         NodeOptions options = new NodeOptions(
                 "operator", stateDirectory, "127.0.0.1", "127.0.0.1", 0, 0, null, List.of(), Configuration.DEFAULTS);
-        try (Query _ = startSort();
+        try (Query query = startSort();
                 Transport transport = new Transport(options, new Metrics())) {
             Connection coordinator =
                     transport.connect(cluster.getNode(TestCluster.COORDINATOR).getRpcAddress());
@@ -87,6 +86,12 @@ class IdleSortTest {
                             .join()
                             .queryCount()
                     == 0);
+            cluster.stopNode("worker-0");
+
+            QueryRows.appendRemainingPages(query, rows);
+            assertThat(rows).hasSize(ROW_COUNT);
+            assertThat(IntStream.range(0, ROW_COUNT).filter(id -> !rows.get(id).startsWith("[" + id + ",")))
+                    .isEmpty();
         }
     }
 
@@ -101,7 +106,6 @@ class IdleSortTest {
     private Query startSort() throws IOException {
         Query query = client.submit(
                 QueryRequest.of("SELECT id, token FROM visits WHERE id * 0 = 0 AND length(token) * 0 = 0 ORDER BY id"));
-        List<String> rows = new ArrayList<>();
         while (rows.isEmpty()) {
             QueryRows.appendPage(query, rows, 10);
         }

@@ -109,11 +109,18 @@ class RecoveryTest {
     static Stream<Arguments> listUnorderedStatements() {
         String sales = "SELECT sale_id, md5(CAST(sale_id AS VARCHAR)) AS hash FROM sales";
         String union = "(%s WHERE sale_id %% 2 = 0 %s) UNION ALL (%s WHERE sale_id %% 2 = 1 %s)";
+        String productJoin = " JOIN (SELECT max(sku) AS sku FROM product) p ON hash <> sku";
         String window =
                 "SELECT *, row_number() OVER (PARTITION BY sale_id % 50 ORDER BY sale_id) FROM (" + sales + ") s";
         return Stream.of(
                 Arguments.of(window, null),
                 Arguments.of(window + " LIMIT 400000", window),
+                Arguments.of("SELECT * FROM (" + sales + " ORDER BY random() LIMIT 400000) s WHERE hash <> ''", sales),
+                Arguments.of("SELECT hash, count(*) FROM (" + sales + ") s GROUP BY 1", null),
+                Arguments.of(
+                        "SELECT hash, sku FROM (" + sales + " WHERE sale_id % 7 > 0 LIMIT 400000 OFFSET 77) s"
+                                + productJoin,
+                        "SELECT hash, sku FROM (" + sales + ") s" + productJoin),
                 Arguments.of(
                         "SELECT upper(hash) FROM (" + sales + " LIMIT 400000) s",
                         "SELECT upper(hash) FROM (" + sales + ") s"),

@@ -33,6 +33,14 @@ class SpillSpaceTest {
     }
 
     @Test
+    void aRepeatableSortThatEmitsRowsMayUseTheWholeLimit() {
+        QueryMemory query = arbiter.openQuery(Workload.SYSTEM, 1);
+        query.markEmitting();
+        space.createAccount(query).reserveBytes(990);
+        assertThat(space.getUsedBytes()).isEqualTo(990);
+    }
+
+    @Test
     void oneUserCannotTakeAllTheSpace() {
         createAccount("heavy").reserveBytes(900);
         assertFailure(() -> createAccount("heavy").reserveBytes(50), ErrorCode.BUSY, "execution.spill_limit");

@@ -26,8 +26,11 @@ import dev.zaffre.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Plans SQL and runs it on the workers. */
 public final class DistributedEngine implements QueryEngine, QueryCatalog {
@@ -68,13 +71,17 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     }
 
     private PinnedPlan planStatement(SqlStatement statement, Replanner replanner) {
+        // With one seed, a fallback plan that changes nothing equals the plan that has failed.
+        long seed = ThreadLocalRandom.current().nextLong();
+        UnaryOperator<QueryPlan> makeRepeatable =
+                plan -> PinnedLimits.pinLimits(new RandomSeeds(new SplittableRandom(seed)).addSeeds(plan));
         TableSnapshot tables = services.storage().pinTables();
         try {
             return new PinnedPlan(
-                    catalog.planWith(tables, () -> planner.plan(statement)),
+                    catalog.planWith(tables, () -> makeRepeatable.apply(planner.plan(statement))),
                     tables,
-                    fallback -> replanner.submitPlanning(
-                            () -> catalog.planWith(tables, () -> fallback.planStatement(planner, statement))));
+                    fallback -> replanner.submitPlanning(() -> catalog.planWith(
+                            tables, () -> makeRepeatable.apply(fallback.planStatement(planner, statement)))));
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;

@@ -156,6 +156,7 @@ final class PlanExecution {
 
     /** After each rejection, {@code rejectionListener} gets the time since the first one. It may throw to end the stage. */
     void run(ResultTarget target, Consumer<Duration> rejectionListener) {
+        target.setDrainCondition(() -> !findAvoidableDrainedWorkers().isEmpty());
         try {
             for (State state = State.AWAITING_IMAGES; state != State.FINISHED; ) {
                 scope.checkCancellation();
@@ -171,6 +172,7 @@ final class PlanExecution {
         } finally {
             acknowledgement.complete(null);
             images.releaseLease();
+            target.releaseResources();
         }
     }
 
@@ -217,8 +219,12 @@ final class PlanExecution {
         boolean runsPrefix = parts.isPresent() && !target.hasPrefix();
         QueryPlan attemptPlan = parts.map(runsPrefix ? SortPrefix::prefix : SortPrefix::remainder)
                 .orElse(narrowedPlan);
-        State next = runAttempts(
-                new LayoutRequest(target.adaptPlan(attemptPlan), tables, listRemainingSplits(target)), target, monitor);
+        SplitSelector selector = new SplitSelector(
+                new LayoutRequest(target.adaptPlan(attemptPlan), tables, listRemainingSplits(target)),
+                (request, counts) -> runAttempts(request, counts, new PlanMonitor(false)) == State.FINISHED);
+        State next = selector.selectSplits()
+                .map(request -> runAttempts(request, target, monitor))
+                .orElse(State.BACKING_OFF);
         return next == State.FINISHED && runsPrefix ? State.RUNNING : next;
     }
 
@@ -254,10 +260,17 @@ final class PlanExecution {
         target.prepareRetry();
         long startNanos = System.nanoTime();
         while (!target.isAwaited() && (getTimeSince(startNanos).compareTo(MAX_SUSPENSION) < 0 || !target.hasSpace())) {
+            Set<String> drainedIds = findAvoidableDrainedWorkers();
+            tables.releaseWorkers(drainedIds);
+            needsCurrentView |= !drainedIds.isEmpty();
             scope.sleep(FETCH_POLL_INTERVAL);
         }
         memoryWait.reset();
         return State.AWAITING_IMAGES;
+    }
+
+    private Set<String> findAvoidableDrainedWorkers() {
+        return tables.findAvoidableDrainedWorkers(services.storage()::getHolders);
     }
 
     /** Runs a primary attempt and its backups, and returns FINISHED, BACKING_OFF or SUSPENDED. */
@@ -330,6 +343,10 @@ final class PlanExecution {
     }
 
     private void recordCrash(AttemptOutcome outcome, ResultTarget target, List<WorkerSession> workers) {
+        if (target instanceof CountingTarget && target.isComplete()) {
+            // A count precedes every attempt, so its success says nothing about them.
+            return;
+        }
         if (outcome instanceof AttemptOutcome.Completed || target.isComplete() || target.hasProgressed()) {
             retries.getCrashHistory().clear();
         } else if (outcome instanceof AttemptOutcome.Rescheduled

@@ -4,10 +4,12 @@ import com.google.common.math.LongMath;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.ResultSources;
+import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanChains;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import java.util.ArrayList;
@@ -30,14 +32,33 @@ final class ResultSequences {
         static final Group UNLIMITED = new Group(-1, 0, Long.MAX_VALUE);
     }
 
+    /** How a new attempt finds the rows of a sequence that are in the spool already. */
+    enum Matching {
+        /** They are its first rows. */
+        POSITION,
+        /** {@link SpooledRows} recognizes them, and {@link RepeatableValues} proves that all of them recur. */
+        FINGERPRINT,
+        /** Without that proof, an attempt that adds no row first shows that they recur. */
+        VERIFIED_FINGERPRINT
+    }
+
     private final QueryPlan plan;
+    private final RepeatableValues values;
+    /** Whether a step makes the order of the rows depend on timing, although their values may well recur. */
+    private final boolean mayReorderRows;
+
     private final boolean hasOnlyTableImages;
     private final BitSet splitOrderFragmentIds = new BitSet();
+
+    private final BitSet repeatableFragmentIds = new BitSet();
 
     /** The fragments that the root gathers; empty if the result is one sequence. */
     private final List<Fragment> inputs;
 
     private final Map<Integer, Group> limitedGroupsByInputId = new HashMap<>();
+
+    /** Lookups are read-committed, so a row that its position identifies may recur with other lookup values. */
+    private final BitSet unhashedColumns = new BitSet();
 
     ResultSequences(QueryPlan plan) {
         this.plan = plan;
@@ -45,16 +66,95 @@ final class ResultSequences {
         inputs = plan.ordered() || plan.fragments().size() > ResultSources.MAX_FRAGMENT_COUNT
                 ? List.of()
                 : listGatheredFragments(plan.getRoot());
-        for (Fragment input : inputs) {
-            Fragment limiter = findLimit(plan.getRoot()) == null && limitsSplits(input) ? input : plan.getRoot();
-            PlanNode.Limit limit = findLimit(limiter);
-            if (limit != null) {
-                limitedGroupsByInputId.put(
-                        input.id(),
-                        new Group(limiter.id(), limit.offset(), LongMath.saturatedAdd(limit.offset(), limit.limit())));
-            }
-            splitOrderFragmentIds.set(input.id(), limiter.id() == input.id() || keepsSplitOrder(input, limit != null));
+        values = new RepeatableValues(plan);
+        mayReorderRows = plan.fragments().stream()
+                .flatMap(fragment -> fragment.listSteps().stream())
+                .anyMatch(step -> step instanceof PlanNode.Window
+                        || step instanceof PlanNode.PartitionedJoin
+                        || (step instanceof PlanNode.Limit limit && PinnedLimits.isPinned(plan, limit)));
+        inputs.forEach(this::classifyInput);
+        if (inputs.isEmpty()) {
+            classifyWholeResult();
+        } else if (hasRepeatableOrder() && !hasRepeatableValues() && limitedGroupsByInputId.isEmpty()) {
+            excludeLookupColumns();
         }
+    }
+
+    private void excludeLookupColumns() {
+        List<BitSet> columnsByInput = inputs.stream()
+                .flatMap(input -> LookupColumns.findColumns(input).stream())
+                .toList();
+        if (columnsByInput.size() == inputs.size()) {
+            columnsByInput.forEach(unhashedColumns::or);
+            inputs.forEach(input -> repeatableFragmentIds.set(input.id()));
+        }
+    }
+
+    private void classifyInput(Fragment input) {
+        Group group = createGroup(plan.getRoot());
+        boolean isLimited = !group.equals(Group.UNLIMITED);
+        boolean hasSplitOrder = keepsSplitOrder(input, isLimited);
+        boolean isRepeatable = values.isRepeatable(input.root(), group.endOffset());
+        if (!isLimited && !isRepeatable && input.placement() == Fragment.Placement.SINGLE) {
+            hasSplitOrder = limitsSplits(input);
+            isRepeatable = isRepeatableBelowLimit(input);
+            group = hasSplitOrder || isRepeatable ? createGroup(input) : group;
+        }
+        splitOrderFragmentIds.set(input.id(), hasSplitOrder);
+        repeatableFragmentIds.set(input.id(), isRepeatable);
+        if (!group.equals(Group.UNLIMITED)) {
+            limitedGroupsByInputId.put(input.id(), group);
+        }
+    }
+
+    /** Its only sequence counts as one of fragment 0. */
+    private void classifyWholeResult() {
+        if (values.isRepeatable(plan.getRoot().root(), Long.MAX_VALUE)) {
+            repeatableFragmentIds.set(0);
+        } else if (isRepeatableBelowLimit(plan.getRoot())) {
+            repeatableFragmentIds.set(0);
+            limitedGroupsByInputId.put(0, createGroup(plan.getRoot()));
+        }
+    }
+
+    private boolean isRepeatableBelowLimit(Fragment limiter) {
+        PlanNode.Limit limit = findLimit(limiter);
+        return limit != null
+                && values.isRepeatable(limit.input(), createGroup(limiter).endOffset());
+    }
+
+    private static Group createGroup(Fragment limiter) {
+        PlanNode.Limit limit = findLimit(limiter);
+        return limit == null
+                ? Group.UNLIMITED
+                : new Group(limiter.id(), limit.offset(), LongMath.saturatedAdd(limit.offset(), limit.limit()));
+    }
+
+    boolean isLimitOfGroup(Fragment fragment, PlanNode.Limit limit) {
+        return limit.equals(findLimit(fragment)) && limitedGroupsByInputId.containsValue(createGroup(fragment));
+    }
+
+    List<Integer> listUnhashedColumns() {
+        return unhashedColumns.stream().boxed().toList();
+    }
+
+    Matching getMatching(int sequence) {
+        int fragmentId = ResultSources.getFragmentId(sequence);
+        boolean hasSplitOrder = splitOrderFragmentIds.get(fragmentId);
+        if (repeatableFragmentIds.get(fragmentId)) {
+            return hasSplitOrder && hasOnlyTableImages ? Matching.POSITION : Matching.FINGERPRINT;
+        }
+        return mayReorderRows
+                        && !hasSplitOrder
+                        && !plan.ordered()
+                        && getGroup(sequence).equals(Group.UNLIMITED)
+                ? Matching.VERIFIED_FINGERPRINT
+                : Matching.POSITION;
+    }
+
+    /** Returns whether every attempt produces the same rows, in any order, apart from those that a {@link Group} selects. */
+    boolean hasRepeatableValues() {
+        return repeatableFragmentIds.cardinality() == Math.max(1, inputs.size());
     }
 
     int getSequence(int sourceId) {
@@ -86,17 +186,14 @@ final class ResultSequences {
         return hasOnlyTableImages && !inputs.isEmpty() && splitOrderFragmentIds.cardinality() == inputs.size();
     }
 
-    /** Returns whether every attempt also produces the same values, which a lookup store does not promise. */
+    /** Returns whether every attempt also produces the same rows, which a filter on lookup rows does not promise. */
     boolean hasRepeatableRows() {
-        return hasRepeatableOrder()
-                && plan.fragments().stream()
-                        .flatMap(fragment -> fragment.listSteps().stream())
-                        .noneMatch(PlanNode.LookupJoin.class::isInstance);
+        return hasRepeatableOrder() && hasRepeatableValues();
     }
 
     /** Returns whether a client may read a part of the result that another attempt does not repeat. */
     boolean mayFailToResume() {
-        return !hasRepeatableRows()
+        return !hasRepeatableValues()
                 && (plan.estimatedRowCount() > 1
                         || mayDeliverSeveralRows(plan.getRoot().root()));
     }
@@ -118,13 +215,26 @@ final class ResultSequences {
         };
     }
 
-    /** Returns {@code attemptPlan} with limits that also emit the rows before the start offset of their {@link Group}. */
+    /** Returns {@code attemptPlan} with limits that also emit the rows before the start offset of their {@link Group}, and with the unhashed columns. */
     QueryPlan removeOffset(QueryPlan attemptPlan) {
         List<Fragment> fragments = new ArrayList<>(attemptPlan.fragments());
         for (Group group : limitedGroupsByInputId.values()) {
             Fragment limiter = fragments.get(group.fragmentId());
-            if (limiter.root() instanceof PlanNode.Limit limit) {
-                fragments.set(limiter.id(), limiter.withRoot(new PlanNode.Limit(limit.input(), 0, group.endOffset())));
+            PlanNode.Limit limit = findLimit(limiter);
+            if (limit != null) {
+                PlanNode withoutOffset = new PlanNode.Limit(limit.input(), 0, group.endOffset());
+                fragments.set(
+                        limiter.id(), limiter.withRoot(PlanChains.replaceStep(limiter.root(), limit, withoutOffset)));
+            }
+        }
+        if (!unhashedColumns.isEmpty()) {
+            Output output = new Output.Gather(null, listUnhashedColumns());
+            for (Fragment input : inputs) {
+                PlanNode root = fragments.get(input.id()).root();
+                fragments.set(
+                        input.id(),
+                        new Fragment(
+                                input.id(), root, input.placement(), output, input.estimatedInputRowCount(), null));
             }
         }
         return attemptPlan.withParts(attemptPlan.images(), fragments);
@@ -135,16 +245,15 @@ final class ResultSequences {
                 && ResultSources.getSplitId(sourceId) != Batch.NO_SOURCE;
     }
 
-    /** Returns the limit that only projections follow. They must not see the rows before an offset, on which they may fail. */
+    /** Returns the limit that only projections follow. Expressions must not see the rows before an offset, on which they may fail. */
     private static PlanNode.@Nullable Limit findLimit(Fragment fragment) {
         PlanNode step = fragment.root();
+        boolean onlySelects = true;
         while (step instanceof PlanNode.Project project && project.filter() == null) {
+            onlySelects &= project.projections().stream().allMatch(ColumnReference.class::isInstance);
             step = project.input();
         }
-        return step instanceof PlanNode.Limit limit
-                        && (limit.offset() == 0 || fragment.root() instanceof PlanNode.Limit)
-                ? limit
-                : null;
+        return step instanceof PlanNode.Limit limit && (limit.offset() == 0 || onlySelects) ? limit : null;
     }
 
     /** Returns the producers of {@code consumer} if it only gathers their rows, up to a limit, and otherwise none. */
@@ -169,10 +278,11 @@ final class ResultSequences {
     }
 
     /** Returns whether each row of {@code fragment} comes from one split, in an order that depends on that split alone. */
-    private static boolean keepsSplitOrder(Fragment fragment, boolean isLimited) {
+    static boolean keepsSplitOrder(Fragment fragment, boolean isLimited) {
         return fragment.listSteps().stream().allMatch(step -> switch (step) {
             case PlanNode.Scan _, PlanNode.Project _, PlanNode.LookupJoin _ -> true;
             case PlanNode.BroadcastJoin join -> join.joinType() != JoinType.MATCHED_ROWS;
+            case PlanNode.RandomColumn random -> random.seed() != 0;
             case PlanNode.Limit _ -> isLimited;
             default -> false;
         });

@@ -6,6 +6,7 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.QueryPlan;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Where the attempts of one plan, one after the other, put its result. */
 interface ResultTarget {
@@ -13,6 +14,9 @@ interface ResultTarget {
     default QueryPlan adaptPlan(QueryPlan attemptPlan) {
         return attemptPlan;
     }
+
+    /** Sets the test of whether a drain waits for the query, which should then be suspended if its client is idle. */
+    default void setDrainCondition(BooleanSupplier condition) {}
 
     /** Records the images, by id, that the next attempt reads. */
     default void recordImages(Map<Integer, ImageDescriptor> descriptors) {}
@@ -30,6 +34,9 @@ interface ResultTarget {
 
     /** Prepares for another attempt, after the root task of the last one has ended. */
     void prepareRetry();
+
+    /** Frees what later attempts would need, after the last one has ended. */
+    default void releaseResources() {}
 
     /** Returns whether another attempt can certainly continue a partly written result. */
     boolean isRetrySafe();

@@ -10,8 +10,9 @@ import java.util.Map;
  *
  * <p>The result is a set of {@link ResultSequences}.
  * The ledger records the count and the hash sum of the rows that each sequence has in the spool. A new attempt produces
- * each sequence from its start, and that many rows are dropped. If they have the recorded hash, they are the spooled
- * rows, so the spool and the remaining rows together are exactly the new attempt's result. If not, because ties,
+ * each sequence from its start, and that many rows are dropped: the first ones, or those that {@link SpooledRows} recognizes.
+ * If they have the recorded hash, they are the spooled rows,
+ * so the spool and the remaining rows together are exactly the new attempt's result. If not, because ties,
  * floating-point sums or lookup rows came out differently, the query fails.
  */
 final class RowLedger {
@@ -62,9 +63,13 @@ final class RowLedger {
         }
     }
 
+    boolean hasRowsToDrop() {
+        return !toDrop.isEmpty();
+    }
+
     /** Throws if the attempt has ended without producing every spooled row again. */
     void checkAllDropped() {
-        if (!toDrop.isEmpty()) {
+        if (hasRowsToDrop()) {
             throw createMismatchError();
         }
     }

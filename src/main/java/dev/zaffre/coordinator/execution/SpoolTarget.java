@@ -1,12 +1,15 @@
 package dev.zaffre.coordinator.execution;
 
+import com.google.common.base.Suppliers;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.execution.ResultSequences.Group;
+import dev.zaffre.coordinator.execution.ResultSequences.Matching;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.ResultSources;
@@ -19,6 +22,7 @@ import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -26,9 +30,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +45,6 @@ final class SpoolTarget implements ResultTarget {
     /** A client that has freed no spool space for this long is idle. */
     private static final Duration IDLE_TIME = Duration.ofSeconds(2);
 
-    /** A sink appends at most this much to a full spool to reach one of the {@link SortBoundaries}. */
-    private static final int MAX_BOUNDARY_SEARCH_BYTES = 4 * FRAME_SIZE;
-
     /** A result with a limit of up to this many rows is expected to be spooled without a fetch. */
     private static final int MAX_SMALL_ROW_COUNT = 10_000;
 
@@ -49,16 +52,19 @@ final class SpoolTarget implements ResultTarget {
     private final ResultWriter writer;
     private final MemoryShortage memoryShortage;
     private final ResultSequences sequences;
-    private final SortBoundaries boundaries;
+    private final SpooledRows spooledRows = new SpooledRows();
 
     /** The distinct contents of the subqueries' images in the attempts that have spooled rows. */
     private final Set<List<Long>> subqueryHashes = new HashSet<>();
 
     private final Map<Group, RowLedger> ledgersByGroup = new HashMap<>();
     private final Map<Integer, BitSet> completeSplitsByFragment = new HashMap<>();
+    private volatile BooleanSupplier delaysDrain = () -> false;
     private volatile boolean hasRows;
     private volatile boolean hasProgressed;
-    private volatile boolean endsAtBoundary;
+    /** Whether an attempt has repeated every spooled row, and none has been added since. */
+    private volatile boolean isVerified;
+
     private volatile boolean complete;
     private volatile boolean expectsPrefix;
     private volatile boolean hasPrefix;
@@ -69,12 +75,16 @@ final class SpoolTarget implements ResultTarget {
         this.plan = plan;
         this.writer = writer;
         sequences = new ResultSequences(plan);
-        boundaries = new SortBoundaries(plan);
     }
 
     @Override
     public QueryPlan adaptPlan(QueryPlan attemptPlan) {
         return sequences.removeOffset(attemptPlan);
+    }
+
+    @Override
+    public void setDrainCondition(BooleanSupplier condition) {
+        delaysDrain = condition;
     }
 
     @Override
@@ -94,7 +104,8 @@ final class SpoolTarget implements ResultTarget {
 
     @Override
     public FrameSink openSink(OperatorContext context) {
-        return new Sink(context.getMemory());
+        return new Sink(
+                context.getMemory(), context.getFragment().spillAccount().getDirectory());
     }
 
     @Override
@@ -108,13 +119,20 @@ final class SpoolTarget implements ResultTarget {
         if (writer.tryReset()) {
             subqueryHashes.clear();
             ledgersByGroup.clear();
+            spooledRows.clear();
             completeSplitsByFragment.clear();
             hasRows = false;
             hasPrefix = false;
             prefixRowCount = 0;
         } else {
             ledgersByGroup.values().forEach(RowLedger::beginResume);
+            spooledRows.beginResume();
         }
+    }
+
+    @Override
+    public void releaseResources() {
+        spooledRows.clear();
     }
 
     @Override
@@ -150,9 +168,13 @@ final class SpoolTarget implements ResultTarget {
 
     @Override
     public boolean mayRetainWorkers() {
-        return !sequences.hasRepeatableOrder()
-                && !boundaries.areKnown()
+        return !canResume()
+                && !sequences.hasRepeatableOrder()
                 && plan.getRoot().listSteps().stream().noneMatch(SpoolTarget::hasSmallLimit);
+    }
+
+    private boolean canResume() {
+        return sequences.hasRepeatableValues() && spooledRows.isIntact();
     }
 
     private static boolean hasSmallLimit(PlanNode step) {
@@ -170,14 +192,16 @@ final class SpoolTarget implements ResultTarget {
 
     private final class Sink implements FrameSink {
         private final MemoryContext memory;
-        private final RowHasher hasher = new RowHasher();
+        private final Path spillDirectory;
+        private final RowHasher hasher = new RowHasher(sequences.listUnhashedColumns());
+        private final boolean followsVerification = isVerified;
         private long lastWriteNanos = System.nanoTime();
-        private boolean searchesBoundary;
-        /** The bytes that the search has appended since the spool last had space. */
-        private long searchedBytes;
+        /** Whether the attempt adds no more rows, and only checks that the spooled ones recur. */
+        private boolean isVerifying;
 
-        Sink(MemoryContext memory) {
+        Sink(MemoryContext memory, Path spillDirectory) {
             this.memory = memory;
+            this.spillDirectory = spillDirectory;
         }
 
         @Override
@@ -189,30 +213,24 @@ final class SpoolTarget implements ResultTarget {
         public void write(Buffer frame, FrameTag tag) {
             lastWriteNanos = System.nanoTime();
             int sequence = sequences.getSequence(tag.sourceId());
-            Group group = sequences.getGroup(sequence);
             RowLedger ledger = getLedger(sequence);
-            int repeatedCount = (int) Math.min(tag.rowCount(), ledger.countRowsToDrop(sequence));
-            int newCount = tag.rowCount() - repeatedCount;
-            int startRow = repeatedCount + Math.clamp(group.startOffset() - ledger.getRowCount(), 0, newCount);
-            int endRow = repeatedCount + Math.clamp(group.endOffset() - ledger.getRowCount(), 0, newCount);
-            if (newCount == 0) {
-                ledger.recordDropped(sequence, repeatedCount, tag.rowHash());
-            } else if (endRow - startRow == tag.rowCount()) {
-                if (searchesBoundary) {
-                    suspendAtFirstBoundary(sequence, frame);
-                }
-                append(frame);
-                ledger.recordSpooled(sequence, newCount, tag.rowHash());
-            } else {
-                try (MemoryContext scratch = memory.createChild()) {
-                    Batch batch = decodeFrame(frame, scratch);
-                    ledger.recordDropped(sequence, repeatedCount, hasher.sumHashes(batch.slice(0, repeatedCount)));
-                    recordRows(sequence, batch.slice(repeatedCount, startRow - repeatedCount));
-                    appendRows(sequence, batch.slice(startRow, endRow - startRow), new BatchEncoder(scratch));
-                    recordRows(sequence, batch.slice(endRow, tag.rowCount() - endRow));
+            long dropCount = ledger.countRowsToDrop(sequence);
+            try (MemoryContext scratch = memory.createChild()) {
+                Supplier<Batch> rows = Suppliers.memoize(() -> decodeFrame(frame, scratch));
+                if (dropCount > 0 && hasFingerprints(sequence) && spooledRows.canMatchRows()) {
+                    BitSet matches = spooledRows.matchRows(sequence, rows.get());
+                    int repeatedCount = matches.cardinality();
+                    isVerifying |= repeatedCount < Math.min(tag.rowCount(), dropCount)
+                            && sequences.getMatching(sequence) == Matching.VERIFIED_FINGERPRINT
+                            && !followsVerification;
+                    writeRows(frame, tag, repeatedCount, () -> moveRowsToFront(rows.get(), matches, scratch), scratch);
+                } else {
+                    writeRows(frame, tag, Math.clamp(dropCount, 0, tag.rowCount()), rows, scratch);
                 }
             }
-            if (sequences.completesSplit(tag) && ledger.countRowsToDrop(sequence) == 0) {
+            if (isVerifying) {
+                restartIfVerified();
+            } else if (sequences.completesSplit(tag) && ledger.countRowsToDrop(sequence) == 0) {
                 completeSplitsByFragment
                         .computeIfAbsent(ResultSources.getFragmentId(sequence), _ -> new BitSet())
                         .set(ResultSources.getSplitId(sequence));
@@ -227,7 +245,7 @@ final class SpoolTarget implements ResultTarget {
                 Group group = entry.getKey();
                 long rowCount = entry.getValue().getRowCount();
                 // An attempt that satisfies the limit may have taken its rows from other sequences.
-                if (rowCount < group.endOffset() || !hasUnchangedImages()) {
+                if (rowCount < group.endOffset() || !(hasUnchangedImages() || canResume())) {
                     entry.getValue().checkAllDropped();
                 }
                 expectedCount += Math.clamp(rowCount, group.startOffset(), group.endOffset()) - group.startOffset();
@@ -241,6 +259,7 @@ final class SpoolTarget implements ResultTarget {
             } else if (expectsPrefix && !hasPrefix) {
                 prefixRowCount = expectedCount;
                 ledgersByGroup.clear();
+                spooledRows.clear();
                 hasPrefix = true;
                 return;
             }
@@ -252,31 +271,76 @@ final class SpoolTarget implements ResultTarget {
         public @Nullable CompletableFuture<?> flush() {
             CompletableFuture<?> blocker = complete ? null : writer.getBlocker();
             hasProgressed = hasProgressed || blocker != null;
-            if (blocker == null) {
-                searchesBoundary = false;
-                searchedBytes = 0;
-            } else if (needsSuspension()) {
-                // Only a result that another attempt continues exactly, or that has delivered no row, can be
-                // recomputed.
-                if (sequences.hasRepeatableOrder() || endsAtBoundary || writer.tryReset()) {
-                    throw new SuspensionException();
-                }
-                searchesBoundary = boundaries.areKnown() && memoryShortage.requiresSortSuspension();
+            if (blocker != null && needsSuspension()) {
+                throw new SuspensionException();
             }
-            return searchesBoundary && searchedBytes < MAX_BOUNDARY_SEARCH_BYTES ? null : blocker;
+            return blocker != null || complete ? blocker : spooledRows.getBlocker();
         }
 
-        /** Returns only if {@code frame} has no boundary. */
-        private void suspendAtFirstBoundary(int sequence, Buffer frame) {
-            searchedBytes += frame.size();
-            try (MemoryContext scratch = memory.createChild()) {
-                Batch batch = decodeFrame(frame, scratch);
-                OptionalInt boundary = boundaries.findFirstBoundary(batch);
-                if (boundary.isPresent()) {
-                    appendRows(sequence, batch.slice(0, boundary.getAsInt()), new BatchEncoder(scratch));
-                    endsAtBoundary = true;
-                    throw new SuspensionException();
+        /** {@code rows} supplies the rows of {@code frame}, starting with the {@code repeatedCount} that are in the spool. */
+        private void writeRows(
+                Buffer frame, FrameTag tag, int repeatedCount, Supplier<Batch> rows, MemoryContext scratch) {
+            int sequence = sequences.getSequence(tag.sourceId());
+            Group group = sequences.getGroup(sequence);
+            RowLedger ledger = getLedger(sequence);
+            int newCount = tag.rowCount() - repeatedCount;
+            int startRow = repeatedCount + Math.clamp(group.startOffset() - ledger.getRowCount(), 0, newCount);
+            int endRow = repeatedCount + Math.clamp(group.endOffset() - ledger.getRowCount(), 0, newCount);
+            if (newCount == 0) {
+                ledger.recordDropped(sequence, repeatedCount, tag.rowHash());
+            } else if (endRow - startRow == tag.rowCount() && !isVerifying) {
+                addFingerprints(sequence, rows);
+                append(frame);
+                ledger.recordSpooled(sequence, newCount, tag.rowHash());
+            } else {
+                Batch batch = rows.get();
+                ledger.recordDropped(sequence, repeatedCount, hasher.sumHashes(batch.slice(0, repeatedCount)));
+                if (!isVerifying) {
+                    recordRows(sequence, batch.slice(repeatedCount, startRow - repeatedCount));
+                    appendRows(sequence, batch.slice(startRow, endRow - startRow), new BatchEncoder(scratch));
+                    recordRows(sequence, batch.slice(endRow, tag.rowCount() - endRow));
                 }
+            }
+        }
+
+        private static Batch moveRowsToFront(Batch batch, BitSet selection, MemoryContext scratch) {
+            if (selection.length() == selection.cardinality()) {
+                return batch;
+            }
+            int[] rows = IntStream.concat(
+                            selection.stream(),
+                            IntStream.range(0, batch.rowCount()).filter(row -> !selection.get(row)))
+                    .toArray();
+            return new Batch(
+                    rows.length,
+                    batch.columns().stream()
+                            .map(column -> new ScratchVector(column.type(), scratch).gather(column, rows, rows.length))
+                            .toList());
+        }
+
+        private void restartIfVerified() {
+            if (!Objects.requireNonNull(ledgersByGroup.get(Group.UNLIMITED)).hasRowsToDrop()) {
+                isVerified = true;
+                throw new SuspensionException();
+            }
+        }
+
+        private boolean hasFingerprints(int sequence) {
+            return sequences.getMatching(sequence) != Matching.POSITION;
+        }
+
+        /** A lack of memory for decoding ends the attempt only if a later one is certain to continue the result. */
+        private void addFingerprints(int sequence, Supplier<Batch> rows) {
+            if (!hasFingerprints(sequence)) {
+                return;
+            }
+            try {
+                spooledRows.addRows(sequence, rows, spillDirectory);
+            } catch (ZaffreException e) {
+                if (e.getCode() != ErrorCode.MEMORY_LIMIT_EXCEEDED && canResume()) {
+                    throw e;
+                }
+                spooledRows.discardFingerprints();
             }
         }
 
@@ -284,10 +348,19 @@ final class SpoolTarget implements ResultTarget {
             return new BatchDecoder(plan.getRoot().root().getOutputTypes(), scratch).decode(frame);
         }
 
+        /** Only a result that another attempt continues exactly, or that has delivered no row, is safe to recompute. */
         private boolean needsSuspension() {
+            if (System.nanoTime() - lastWriteNanos <= IDLE_TIME.toNanos() || writer.isAwaited()) {
+                return false;
+            }
+            if (delaysDrain.getAsBoolean() && (canResume() || writer.tryReset())) {
+                return true;
+            }
             return memoryShortage.requiresSuspension()
-                    && System.nanoTime() - lastWriteNanos > IDLE_TIME.toNanos()
-                    && !writer.isAwaited();
+                    && (sequences.hasRepeatableRows()
+                            || (canResume() && memoryShortage.requiresSortSuspension())
+                            || (sequences.hasRepeatableOrder() && memoryShortage.isRefusingQueries())
+                            || writer.tryReset());
         }
 
         /** Encoding can fail for lack of memory, so each frame enters the ledger only after the spool has it. */
@@ -304,6 +377,7 @@ final class SpoolTarget implements ResultTarget {
 
         private void recordRows(int sequence, Batch rows) {
             if (rows.rowCount() > 0) {
+                addFingerprints(sequence, () -> rows);
                 getLedger(sequence).recordSpooled(sequence, rows.rowCount(), hasher.sumHashes(rows));
             }
         }
@@ -311,7 +385,7 @@ final class SpoolTarget implements ResultTarget {
         private void append(Buffer frame) {
             hasRows = true;
             hasProgressed = true;
-            endsAtBoundary = false;
+            isVerified = false;
             writer.append(frame);
         }
     }

@@ -96,12 +96,9 @@ public final class Fragmenter {
 
     /** Returns the plan that emits {@code outputs} of {@code root} under {@code names}. Call it once. */
     public QueryPlan createPlan(Relation root, List<ColumnReference> outputs, List<String> names) {
-        if (!options.addsSorts()) {
-            return buildPlan(root, plan(root, outputs).select(outputs), names);
-        }
-        RowStream rows = RepeatableOrder.mergePartitions(
-                builder, plan(root, outputs).select(outputs), estimator.estimateRowCount(root));
-        return RepeatableOrder.sortSubqueries(buildPlan(root, rows, names));
+        QueryPlan plan = RepeatableOrder.breakWindowTies(
+                buildPlan(root, plan(root, outputs).select(outputs), names));
+        return options.addsSorts() ? RepeatableOrder.sortSubqueries(plan) : plan;
     }
 
     private QueryPlan buildPlan(Relation root, RowStream rows, List<String> names) {
@@ -221,10 +218,13 @@ public final class Fragmenter {
     private RowStream planUnion(Union union, List<ColumnReference> required) {
         List<Integer> positions = RowStream.findPositions(required, union.columns());
         List<RowStream> inputs = new ArrayList<>();
+        // An added sort has no fallback plan once the client has rows of another branch.
+        Fragmenter branches =
+                new Fragmenter(columns, estimator, uniqueKeys, options.omitAddedSorts(), builder, isStreamed);
         for (int i = 0; i < union.inputs().size(); i++) {
             List<ColumnReference> inputColumns =
                     positions.stream().map(union.inputColumns().get(i)::get).toList();
-            inputs.add(plan(union.inputs().get(i), inputColumns).select(inputColumns));
+            inputs.add(branches.plan(union.inputs().get(i), inputColumns).select(inputColumns));
         }
         return RowStream.unite(inputs, required);
     }

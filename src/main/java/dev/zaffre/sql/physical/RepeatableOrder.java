@@ -6,15 +6,18 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanChains;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.SortKey;
+import dev.zaffre.plan.WindowTies;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Sorts rows whose order would depend on timing or on the number of workers, so that an unordered result can resume after a
@@ -29,28 +32,34 @@ final class RepeatableOrder {
 
     private RepeatableOrder() {}
 
-    /** Merges the tasks of each partitioned window or join in {@code rows}, of which there are an estimated {@code rowCount}. */
+    /**
+     * Merges the tasks of a partitioned window or join, so that a limit takes the same {@code rows} in every attempt. There are
+     * an estimated {@code rowCount} of them.
+     */
     static RowStream mergePartitions(PlanBuilder builder, RowStream rows, double rowCount) {
         if (rowCount <= MIN_ROW_COUNT
                 || rowCount > MAX_ROW_COUNT
                 || rows.layout().isEmpty()
-                || rows.chains().stream().noneMatch(RepeatableOrder::needsMerge)) {
+                || rows.chains().size() > 1
+                || !needsMerge(rows.chains().getFirst())) {
             return rows;
         }
-        List<RowStream> branches = new ArrayList<>();
-        for (RowStream.Chain chain : rows.chains()) {
-            RowStream branch = RowStream.start(chain.node(), chain.placement(), chain.inputRowCount(), rows.layout());
-            if (needsMerge(chain)) {
-                PlanNode.Sort sort = createSort(chain.node());
-                branch = builder.exchange(
-                        branch.append(_ -> sort, rows.layout()),
-                        new Output.Merge(sort.order()),
-                        Placement.ROOT,
-                        rowCount);
-            }
-            branches.add(branch);
+        PlanNode.Sort sort = createSort(rows.chains().getFirst().node(), List.of());
+        return builder.exchange(
+                rows.append(_ -> sort, rows.layout()), new Output.Merge(sort.order()), Placement.ROOT, rowCount);
+    }
+
+    /** Returns {@code plan} with further keys in the sorts of those partitioned windows whose values depend on the order of ties. */
+    static QueryPlan breakWindowTies(QueryPlan plan) {
+        if (plan.estimatedRowCount() <= MIN_ROW_COUNT) {
+            return plan;
         }
-        return RowStream.unite(branches, rows.layout());
+        List<Fragment> fragments = plan.fragments().stream()
+                .map(fragment -> fragment.placement() == Placement.PARTITIONED
+                        ? fragment.withRoot(breakTies(fragment.root(), /* needsTotalOrder= */ false))
+                        : fragment)
+                .toList();
+        return plan.withParts(plan.images(), fragments);
     }
 
     /** Returns {@code plan} with a sort in each subquery whose image a resumed result needs in the same order. */
@@ -61,12 +70,21 @@ final class RepeatableOrder {
         Set<Integer> imageIds = new HashSet<>();
         collectImageIds(plan, plan.getRoot(), /* hasLimitedConsumer= */ false, imageIds);
         List<ImageSpec> images = plan.images().stream()
-                .map(spec -> spec instanceof ImageSpec.QueryImage image && imageIds.contains(image.id())
-                        ? new ImageSpec.QueryImage(
-                                image.id(), sortResult(image.plan()), image.keys(), image.isSnapshot())
-                        : spec)
+                .map(image -> imageIds.contains(image.id()) ? image.mapPlan(RepeatableOrder::sortResult) : image)
                 .toList();
         return plan.withParts(images, plan.fragments());
+    }
+
+    private static PlanNode breakTies(PlanNode step, boolean needsTotalOrder) {
+        PlanNode input = step.input();
+        if (input == null) {
+            return step;
+        }
+        if (needsTotalOrder && step instanceof PlanNode.Sort sort && sort.limit() == Long.MAX_VALUE) {
+            return createSort(breakTies(input, /* needsTotalOrder= */ false), sort.order());
+        }
+        boolean dependsOnTies = step instanceof PlanNode.Window window && WindowTies.dependsOnTieOrder(window);
+        return PlanChains.replaceInput(step, breakTies(input, needsTotalOrder || dependsOnTies));
     }
 
     private static boolean needsMerge(RowStream.Chain chain) {
@@ -107,17 +125,22 @@ final class RepeatableOrder {
             return plan;
         }
         List<Fragment> fragments = new ArrayList<>(plan.fragments());
-        fragments.set(root.id(), root.withRoot(createSort(root.root())));
+        fragments.set(root.id(), root.withRoot(createSort(root.root(), List.of())));
         return plan.withParts(plan.images(), List.copyOf(fragments));
     }
 
-    /** Strings come last, because they compare slowest. */
-    private static PlanNode.Sort createSort(PlanNode input) {
+    /** The other columns follow {@code leadingKeys}. Strings come last, because they compare slowest. */
+    private static PlanNode.Sort createSort(PlanNode input, List<SortKey> leadingKeys) {
         List<Type> types = input.getOutputTypes();
         List<Integer> keys = IntStream.range(0, types.size())
+                .filter(index -> leadingKeys.stream().noneMatch(key -> key.columnIndex() == index))
                 .boxed()
                 .sorted(Comparator.comparing(index -> types.get(index).getLayout() == Layout.STRING))
                 .toList();
-        return new PlanNode.Sort(input, SortKey.listAscending(keys), Long.MAX_VALUE);
+        return new PlanNode.Sort(
+                input,
+                Stream.concat(leadingKeys.stream(), SortKey.listAscending(keys).stream())
+                        .toList(),
+                Long.MAX_VALUE);
     }
 }

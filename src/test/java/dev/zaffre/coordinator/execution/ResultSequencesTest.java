@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.exchange.ResultSources;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
@@ -15,13 +14,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSequencesTest {
     @ParameterizedTest
     @CsvSource({
-        "sale_id, ORDER BY store_id, true",
-        "sale_id, ORDER BY store_id LIMIT 1, false",
+        "sale_id + random(), ORDER BY store_id, true",
+        "sale_id + random(), ORDER BY store_id LIMIT 1, false",
         "max(sale_id) + 1, '', false"
     })
     void anEstimateOfOneRowIsNoUpperBound(String column, String suffix, boolean mayFailToResume) {
@@ -35,9 +33,6 @@ class ResultSequencesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An added sort that exceeds the spill limit has no fallback once another branch has delivered rows",
-            withExceptions = AssertionError.class)
     void aUnionWithAStreamedBranchNeedsNoAddedSort() {
         QueryPlan plan = SortBoundariesTest.createPlan("""
                 SELECT row_number() OVER (PARTITION BY store_id ORDER BY sale_id) FROM sales WHERE sale_id % 7 = 0 AND sale_id % 5 = 0
@@ -47,8 +42,7 @@ class ResultSequencesTest {
     }
 
     @Test
-    @ExpectedToFail("The rows below two unordered limits are one sequence in arrival order, so they do not resume")
-    void theSplitsBelowNestedLimitsAreSeparateSequences() {
+    void theRowsBelowNestedLimitsResumeInAnyOrder() {
         List<Column> columns = List.of(new Column("value", Type.BIGINT));
         PlanNode scan = new PlanNode.Scan("t", "1", columns, null, List.of(0));
         PlanNode inner = new PlanNode.Limit(new PlanNode.RemoteSource(List.of(0), scan.getOutputTypes()), 0, 900_000);
@@ -59,7 +53,7 @@ class ResultSequencesTest {
 
         ResultSequences sequences = new ResultSequences(new QueryPlan(columns, List.of(), fragments, false, 0, 8));
 
-        assertThat(sequences.getSequence(ResultSources.createSourceId(0, 0)))
-                .isNotEqualTo(sequences.getSequence(ResultSources.createSourceId(0, 1)));
+        assertThat(sequences.getMatching(0)).isEqualTo(ResultSequences.Matching.FINGERPRINT);
+        assertThat(sequences.getGroup(0).endOffset()).isEqualTo(500_000);
     }
 }

@@ -2,7 +2,9 @@ package dev.zaffre.coordinator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.SectionDescriptor;
 import dev.zaffre.broadcast.cache.SectionId;
@@ -36,11 +38,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -49,18 +53,23 @@ import net.jqwik.api.lifecycle.BeforeTry;
 
 class SpoolTargetTest {
     private static final List<Type> TYPES = List.of(Type.BIGINT);
+    private static final String RANDOM_SORT = "SELECT sale_id FROM sales WHERE random() < 0.5 ORDER BY 1";
+    private static final String LOOKUP_EXPORT =
+            "SELECT sale_id + length(segment) FROM sales %s JOIN customer_profile USING (customer_id)";
     private static final int SPLIT_COUNT = 6;
     private static final int ROWS_PER_SPLIT = 50;
 
     private OperatorHarness harness;
     private MemoryContext memory;
     private RecordingWriter writer;
+    private RowHasher hasher;
 
     @BeforeTry
     void createWriter() {
         harness = new OperatorHarness(64);
         memory = harness.getFragment().memory();
         writer = new RecordingWriter();
+        hasher = new RowHasher();
     }
 
     @AfterTry
@@ -103,7 +112,9 @@ class SpoolTargetTest {
         List<Fragment> fragments = new ArrayList<>(unlimited.fragments());
         Fragment root = fragments.removeLast();
         fragments.add(root.withRoot(new PlanNode.Limit(root.root(), 0, 3)));
-        QueryPlan plan = unlimited.withParts(List.of(new ImageSpec.QueryImage(0, unlimited, List.of())), fragments);
+        QueryPlan plan = unlimited.withParts(
+                List.of(new ImageSpec.QueryImage(0, SortBoundariesTest.createPlan(RANDOM_SORT, "merge"), List.of())),
+                fragments);
         SpoolTarget target = new SpoolTarget(plan, writer, new MemoryShortage());
         target.recordImages(createImages(1));
         writeFrame(openSink(target), ResultSources.createSourceId(0, 0), List.of(1L), false);
@@ -224,31 +235,120 @@ class SpoolTargetTest {
     }
 
     @Example
-    void anIdleSortIsSuspendedWhereItsKeyChanges() {
+    void anIdleSortIsSuspendedAndResumesWithOtherTies() {
         MemoryShortage shortage = new MemoryShortage();
         SpoolTarget target = new SpoolTarget(
-                SortBoundariesTest.createPlan("SELECT sale_id FROM sales ORDER BY 1", "merge"), writer, shortage);
+                SortBoundariesTest.createPlan("SELECT sale_id FROM sales ORDER BY store_id", "merge"),
+                writer,
+                shortage);
         FrameSink sink = openSink(target);
         writeFrame(sink, Batch.NO_SOURCE, List.of(1L, 2L), false);
         writer.hasDelivered = true;
         writer.blocker = new CompletableFuture<>();
         assertThat(sink.flush()).isNotNull();
 
-        Polling.waitUntil("the sink accepts rows for the full spool", () -> {
+        Polling.waitUntil("the sink is suspended", () -> {
             shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(5), false);
-            return sink.flush() == null;
+            return isSuspended(sink);
         });
-        writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 2L), false);
-        assertThatThrownBy(() -> writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 3L), false))
-                .isInstanceOf(SuspensionException.class);
-        assertThat(writer.values).containsExactly(1L, 2L, 2L, 2L, 2L);
 
         target.prepareRetry();
         FrameSink resumedSink = openSink(target);
-        List<Long> expected = List.of(1L, 2L, 2L, 2L, 2L, 3L, 3L);
-        writeFrame(resumedSink, Batch.NO_SOURCE, expected, false);
+        writeFrame(resumedSink, Batch.NO_SOURCE, List.of(4L, 2L, 2L, 3L, 1L, 5L), false);
         resumedSink.finish(SplitCoverage.NONE);
-        assertThat(writer.values).isEqualTo(expected);
+        assertThat(writer.values).containsExactly(1L, 2L, 4L, 2L, 3L, 5L);
+    }
+
+    @Property(tries = 10, seed = "7")
+    void shuffledAttemptsSpoolEachDuplicateOnce(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Long> values = new ArrayList<>(
+                random.longs(30_000, 0, 1 + random.nextInt(50_000)).boxed().toList());
+        SpoolTarget target = createTarget("SELECT count(*) FROM sales GROUP BY sale_id");
+        writer.hasDelivered = true;
+        for (int rowCount : List.of(random.nextInt(9_000), random.nextInt(30_000), 30_000)) {
+            Collections.shuffle(values, random);
+            target.prepareRetry();
+            FrameSink sink = openSink(target);
+            Lists.partition(values.subList(0, rowCount), 1 + random.nextInt(5_000))
+                    .forEach(frame -> writeFrame(sink, ResultSources.createSourceId(1, Batch.NO_SOURCE), frame, false));
+        }
+        openSink(target).finish(SplitCoverage.NONE);
+        target.releaseResources();
+
+        assertThat(writer.values.stream().sorted().toList())
+                .isEqualTo(values.stream().sorted().toList());
+    }
+
+    @Property(tries = 2)
+    void aWindowWithUnprovenValuesAddsNoRowBeforeTheSpooledOnesRecur(@ForAll boolean isUnchanged) {
+        SpoolTarget target = createTarget("SELECT sale_id + row_number() OVER () FROM sales");
+        int sourceId = ResultSources.createSourceId(1, Batch.NO_SOURCE);
+        writeFrame(openSink(target), sourceId, List.of(1L, 2L), false);
+        writer.hasDelivered = true;
+        target.prepareRetry();
+        FrameSink sink = openSink(target);
+        writeFrame(sink, sourceId, List.of(3L, 2L), false);
+        assertThat(writer.values).containsExactly(1L, 2L);
+
+        if (isUnchanged) {
+            assertThatThrownBy(() -> writeFrame(sink, sourceId, List.of(1L), false))
+                    .isInstanceOf(SuspensionException.class);
+            target.prepareRetry();
+            FrameSink lastSink = openSink(target);
+            writeFrame(lastSink, sourceId, List.of(3L, 2L), false);
+            writeFrame(lastSink, sourceId, List.of(1L), false);
+            lastSink.finish(SplitCoverage.NONE);
+            assertThat(writer.values).containsExactly(1L, 2L, 3L);
+        } else {
+            assertThatThrownBy(() -> sink.finish(SplitCoverage.NONE)).isInstanceOf(FinalFailure.class);
+        }
+    }
+
+    @Example
+    void anExportResumesAlthoughItsLookupValuesHaveChanged() {
+        QueryPlan plan = SortBoundariesTest.createPlan(LOOKUP_EXPORT.formatted("LEFT"), "merge");
+        SpoolTarget target = new SpoolTarget(plan, writer, new MemoryShortage());
+        hasher = new RowHasher(
+                ((Output.Gather) target.adaptPlan(plan).fragments().getFirst().output()).unhashedColumns());
+        writeFrame(openSink(target), ResultSources.createSourceId(0, 0), List.of(1L, 2L), false);
+        writer.hasDelivered = true;
+        target.prepareRetry();
+
+        FrameSink sink = openSink(target);
+        writeFrame(sink, ResultSources.createSourceId(0, 0), List.of(1L, 20L, 30L), true);
+        sink.finish(SplitCoverage.NONE);
+
+        assertThat(writer.values).containsExactly(1L, 2L, 30L);
+    }
+
+    @Example
+    void anExportThatLookupsFilterIsSuspendedOnlyOnceQueriesAreRefused() {
+        MemoryShortage shortage = new MemoryShortage();
+        List<FrameSink> sinks = Stream.of("INNER", "LEFT")
+                .map(type -> SortBoundariesTest.createPlan(LOOKUP_EXPORT.formatted(type), "merge"))
+                .map(plan -> openSink(new SpoolTarget(plan, writer, shortage)))
+                .toList();
+        writer.hasDelivered = true;
+        writer.blocker = new CompletableFuture<>();
+
+        Polling.waitUntil("the left join is suspended", () -> {
+            shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(5), false);
+            return isSuspended(sinks.getLast());
+        });
+        assertThat(isSuspended(sinks.getFirst())).isFalse();
+        Polling.waitUntil("the inner join is suspended", () -> {
+            shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(11), false);
+            return isSuspended(sinks.getFirst());
+        });
+    }
+
+    private SpoolTarget createTarget(String sql) {
+        return new SpoolTarget(SortBoundariesTest.createPlan(sql, "merge"), writer, new MemoryShortage());
+    }
+
+    private static boolean isSuspended(FrameSink sink) {
+        return catchThrowable(() -> assertThat(sink.flush()).isNotNull()) instanceof SuspensionException;
     }
 
     @Example
@@ -266,8 +366,7 @@ class SpoolTargetTest {
             Polling.waitUntil("the sink reacts to the rejection of " + sql, () -> {
                 shortage.recordRejection(
                         Workload.SYSTEM.withUnrepeatableResult(), Duration.ofSeconds(5), rejected.mayRetainWorkers());
-                boolean isBlocked = sink.flush() != null;
-                return isBlocked == sql.equals(randomSql);
+                return isSuspended(sink) != sql.equals(randomSql);
             });
         }
     }
@@ -283,7 +382,7 @@ class SpoolTargetTest {
     }
 
     private FrameSink resumeAfter(List<Long> deliveredValues) {
-        SpoolTarget target = new SpoolTarget(createPlan(true), writer, new MemoryShortage());
+        SpoolTarget target = createTarget(RANDOM_SORT);
         writeFrame(openSink(target), Batch.NO_SOURCE, deliveredValues, false);
         writer.hasDelivered = true;
         target.prepareRetry();
@@ -329,9 +428,7 @@ class SpoolTargetTest {
         Batch batch = harness.createBatch(TYPES, values.stream().map(List::of).toList());
         Buffer frame = memory.allocate(BatchEncoder.getMaxEncodedSize(batch));
         int size = new BatchEncoder(memory).encode(batch, frame);
-        sink.write(
-                frame.slice(0, size),
-                new FrameTag(sourceId, values.size(), new RowHasher().sumHashes(batch), endsSource));
+        sink.write(frame.slice(0, size), new FrameTag(sourceId, values.size(), hasher.sumHashes(batch), endsSource));
     }
 
     private static List<Long> listValues(long first, int count) {

@@ -1,0 +1,50 @@
+package dev.zaffre.coordinator.execution;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.exchange.DelegatingFrameSink;
+import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.FrameTag;
+import dev.zaffre.exchange.ResultSources;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.Buffer;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Counts the rows that one attempt of a scan emits for each split. */
+final class CountingTarget implements ResultTarget {
+    private final DiscardingTarget discardingTarget = new DiscardingTarget();
+    private final Map<Integer, Long> rowCountsBySplitId = new HashMap<>();
+
+    long getRowCount(int splitId) {
+        return rowCountsBySplitId.getOrDefault(splitId, 0L);
+    }
+
+    @Override
+    public FrameSink openSink(OperatorContext context) {
+        return new DelegatingFrameSink(discardingTarget) {
+            @Override
+            public void write(Buffer frame, FrameTag tag) {
+                int splitId = ResultSources.getSplitId(tag.sourceId());
+                checkState(splitId != Batch.NO_SOURCE, "A frame of %s rows has no split id", tag.rowCount());
+                rowCountsBySplitId.merge(splitId, (long) tag.rowCount(), Long::sum);
+            }
+        };
+    }
+
+    @Override
+    public boolean isComplete() {
+        return discardingTarget.isComplete();
+    }
+
+    @Override
+    public void prepareRetry() {
+        rowCountsBySplitId.clear();
+    }
+
+    @Override
+    public boolean isRetrySafe() {
+        return true;
+    }
+}

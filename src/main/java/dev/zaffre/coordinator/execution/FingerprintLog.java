@@ -1,0 +1,188 @@
+package dev.zaffre.coordinator.execution;
+
+import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.FileChannels;
+import dev.zaffre.common.ScratchDirectories;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A list of fingerprints whose last block is in memory, and whose other blocks are in a temporary file. Not thread-safe. */
+final class FingerprintLog implements AutoCloseable {
+    private static final int INITIAL_BLOCK_SIZE = 256;
+    private static final int BLOCK_SIZE = 64 << 10;
+    private static final int MAX_PENDING_BLOCK_COUNT = 8;
+    private static final long WRITE_TIMEOUT_SECONDS = 10;
+
+    /** The file stays smaller than the free space, so any number of logs leave space for the node's other files. */
+    private static final int FREE_BYTES_PER_LOG_BYTE = 3;
+
+    private final Path directory;
+    private final AtomicInteger pendingBlockCount = new AtomicInteger();
+    private ByteBuffer lastBlock = ByteBuffer.allocate(INITIAL_BLOCK_SIZE);
+    private long fileBlockCount;
+    private long checksum;
+    private @Nullable CompletableFuture<FileChannel> file;
+    private @Nullable Arena mapping;
+
+    /** Each write follows the previous one, and inherits its failure. */
+    private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+
+    FingerprintLog(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Neither waits nor throws; a failure ends {@link #isIntact}. */
+    void addFingerprint(long fingerprint) {
+        if (lastBlock.position() == BLOCK_SIZE) {
+            startWrite(lastBlock.flip(), fileBlockCount++ * BLOCK_SIZE);
+            lastBlock = ByteBuffer.allocate(BLOCK_SIZE);
+        } else if (!lastBlock.hasRemaining()) {
+            lastBlock = ByteBuffer.allocate(2 * lastBlock.capacity()).put(lastBlock.flip());
+        }
+        lastBlock.putLong(fingerprint);
+        checksum += fingerprint;
+    }
+
+    boolean isIntact() {
+        return !lastWrite.isCompletedExceptionally();
+    }
+
+    /** Returns the future to wait for before adding more fingerprints. It never fails. */
+    @Nullable
+    CompletableFuture<?> getBlocker() {
+        return pendingBlockCount.get() > MAX_PENDING_BLOCK_COUNT && !lastWrite.isDone()
+                ? lastWrite.orTimeout(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS).handle((_, _) -> true)
+                : null;
+    }
+
+    /** Waits for the disk, and returns all fingerprints. The previous result becomes invalid. */
+    FingerprintMultiset loadMultiset() throws IOException {
+        try {
+            lastWrite.orTimeout(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+        } catch (CompletionException e) {
+            throw new IOException(e.getCause());
+        }
+        long size = FingerprintMultiset.computeSize((fileBlockCount * BLOCK_SIZE + lastBlock.position()) / Long.BYTES);
+        FingerprintMultiset multiset = new FingerprintMultiset(
+                fileBlockCount == 0 ? MemorySegment.ofArray(new byte[(int) size]) : mapZeros(size));
+        long actualChecksum = copyBlock(lastBlock.duplicate().flip(), multiset);
+        for (long index = 0; index < fileBlockCount; index++) {
+            ByteBuffer block = ByteBuffer.allocate(BLOCK_SIZE);
+            FileChannels.readFully(getFile().join(), index * BLOCK_SIZE, block);
+            actualChecksum += copyBlock(block.flip(), multiset);
+        }
+        if (actualChecksum != checksum) {
+            throw new IOException("the checksum is %x, expected %x".formatted(actualChecksum, checksum));
+        }
+        return multiset;
+    }
+
+    /** Deletes the files without waiting. */
+    @Override
+    public void close() {
+        releaseMapping();
+        if (file != null) {
+            var _ = file.thenAcceptAsync(FingerprintLog::closeFile, BlockingTasks::start);
+        }
+    }
+
+    /** Returns the sum of the fingerprints. */
+    private static long copyBlock(ByteBuffer block, FingerprintMultiset multiset) {
+        long sum = 0;
+        while (block.hasRemaining()) {
+            long fingerprint = block.getLong();
+            multiset.addFingerprint(fingerprint);
+            sum += fingerprint;
+        }
+        return sum;
+    }
+
+    private void startWrite(ByteBuffer block, long offset) {
+        pendingBlockCount.incrementAndGet();
+        lastWrite = lastWrite.thenAcceptBothAsync(
+                getFile(), (_, channel) -> writeBlock(channel, block, offset), BlockingTasks::start);
+    }
+
+    private void writeBlock(FileChannel channel, ByteBuffer block, long offset) {
+        try {
+            if (offset / Long.BYTES > FingerprintMultiset.MAX_COUNT) {
+                throw new IOException("the log has over " + FingerprintMultiset.MAX_COUNT + " fingerprints");
+            }
+            requireFreeBytes(FREE_BYTES_PER_LOG_BYTE * (offset + BLOCK_SIZE));
+            FileChannels.writeFully(channel, block);
+            pendingBlockCount.decrementAndGet();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The zeros are written, because a full disk gives a mapped page no IOException. */
+    @SuppressWarnings("MustBeClosedChecker") // releaseMapping closes it.
+    private MemorySegment mapZeros(long size) throws IOException {
+        releaseMapping();
+        requireFreeBytes(size);
+        try (FileChannel channel = createFile()) {
+            ByteBuffer zeros = ByteBuffer.allocate(BLOCK_SIZE);
+            while (channel.position() < size) {
+                FileChannels.writeFully(channel, zeros.clear());
+            }
+            mapping = Arena.ofShared();
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, size, mapping);
+        } catch (UncheckedIOException e) {
+            throw new IOException(e);
+        }
+    }
+
+    private void releaseMapping() {
+        if (mapping != null) {
+            BlockingTasks.start(mapping::close);
+            mapping = null;
+        }
+    }
+
+    private void requireFreeBytes(long byteCount) throws IOException {
+        ScratchDirectories.requireResponsiveDisk(directory);
+        if (ScratchDirectories.restoreDirectory(directory).toFile().getUsableSpace() < byteCount) {
+            throw new IOException(directory + " has less than " + byteCount + " free bytes");
+        }
+    }
+
+    private CompletableFuture<FileChannel> getFile() {
+        if (file == null) {
+            file = CompletableFuture.supplyAsync(this::createFile, BlockingTasks::start);
+        }
+        return file;
+    }
+
+    private FileChannel createFile() {
+        try {
+            return FileChannel.open(
+                    Files.createTempFile(ScratchDirectories.restoreDirectory(directory), "fingerprints-", ""),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void closeFile(FileChannel channel) {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package dev.zaffre.coordinator.execution;
+
+import dev.zaffre.exchange.ResultSources;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanChains;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An unordered limit is pinned if it takes its rows in table order, so that the steps above it get the same rows in every
+ * attempt. Each of its scans has {@link #FRAGMENTS_PER_SCAN} fragments: one for whole splits, and one for each split that the
+ * limit cuts. The latter emit no row until a {@link SplitSelector} has divided the splits.
+ */
+final class PinnedLimits {
+    static final int FRAGMENTS_PER_SCAN = 3;
+
+    /** A smaller result is spooled at once. */
+    private static final long MIN_ROW_COUNT = 10_000;
+
+    private PinnedLimits() {}
+
+    /** Pins the limits that keep a large result from resuming. */
+    static QueryPlan pinLimits(QueryPlan plan) {
+        ResultSequences sequences = new ResultSequences(plan);
+        boolean isLarge = plan.estimatedRowCount() > MIN_ROW_COUNT;
+        if (!sequences.mayFailToResume() || (!isLarge && hasSortOrAggregation(plan))) {
+            return plan;
+        }
+        return pinLimits(plan, isLarge ? 0 : MIN_ROW_COUNT, sequences::isLimitOfGroup);
+    }
+
+    private static QueryPlan pinLimits(QueryPlan plan, long minLimit, BiPredicate<Fragment, PlanNode.Limit> isExempt) {
+        Set<Integer> scanIds = new HashSet<>();
+        for (Fragment consumer : plan.fragments()) {
+            PlanNode.Limit limit = findFirstLimit(consumer);
+            if (limit != null
+                    && limit.limit() > minLimit
+                    && !isExempt.test(consumer, limit)
+                    && listProducers(plan, limit).stream().allMatch(PinnedLimits::hasRepeatableSplits)) {
+                listProducers(plan, limit).forEach(producer -> scanIds.add(producer.id()));
+            }
+        }
+        List<ImageSpec> images = plan.images().stream()
+                .map(image -> image.mapPlan(subquery -> pinLimits(subquery, minLimit, (_, _) -> false)))
+                .toList();
+        return plan.withParts(images, copyScans(plan, scanIds));
+    }
+
+    static boolean isPinned(QueryPlan plan, PlanNode.Limit limit) {
+        return limit.limit() > 0
+                && listProducers(plan, limit).stream()
+                        .anyMatch(producer -> producer.placement() == Fragment.Placement.SOURCE
+                                && producer.root() instanceof PlanNode.Limit placeholder
+                                && placeholder.limit() == 0);
+    }
+
+    /** Returns the limit that directly follows the source of {@code fragment}. */
+    static PlanNode.@Nullable Limit findFirstLimit(Fragment fragment) {
+        List<PlanNode> steps = fragment.listSteps();
+        return steps.size() > 1 && steps.get(1) instanceof PlanNode.Limit limit ? limit : null;
+    }
+
+    static List<Fragment> listProducers(QueryPlan plan, PlanNode.Limit limit) {
+        return limit.input() instanceof PlanNode.RemoteSource source
+                ? source.fragmentIds().stream().map(plan.fragments()::get).toList()
+                : List.of();
+    }
+
+    /** Returns the steps of {@code producer} without the limit of each of its tasks. */
+    static PlanNode removeTaskLimit(Fragment producer) {
+        return producer.root() instanceof PlanNode.Limit limit ? limit.input() : producer.root();
+    }
+
+    private static boolean hasSortOrAggregation(QueryPlan plan) {
+        return plan.fragments().stream()
+                .flatMap(fragment -> fragment.listSteps().stream())
+                .anyMatch(step -> step instanceof PlanNode.Sort || step instanceof PlanNode.Aggregate);
+    }
+
+    private static boolean hasRepeatableSplits(Fragment producer) {
+        return producer.output() instanceof Output.Gather
+                && ResultSequences.keepsSplitOrder(producer, /* isLimited= */ true)
+                && producer.listSteps().stream().noneMatch(PlanNode.LookupJoin.class::isInstance);
+    }
+
+    private static List<Fragment> copyScans(QueryPlan plan, Set<Integer> scanIds) {
+        List<Fragment> fragments = new ArrayList<>();
+        List<List<Integer>> newIdsByOldId = new ArrayList<>();
+        for (Fragment fragment : plan.fragments()) {
+            PlanNode root = fragment.root();
+            if (fragment.getSource() instanceof PlanNode.RemoteSource source) {
+                List<Integer> producerIds = source.fragmentIds().stream()
+                        .flatMap(id -> newIdsByOldId.get(id).stream())
+                        .toList();
+                root = PlanChains.replaceSource(root, new PlanNode.RemoteSource(producerIds, source.types()));
+            }
+            List<Integer> newIds = new ArrayList<>();
+            for (int index = 0; index < (scanIds.contains(fragment.id()) ? FRAGMENTS_PER_SCAN : 1); index++) {
+                newIds.add(fragments.size());
+                fragments.add(new Fragment(
+                        fragments.size(),
+                        index == 0 ? root : new PlanNode.Limit(removeTaskLimit(fragment), 0, 0),
+                        fragment.placement(),
+                        fragment.output(),
+                        fragment.estimatedInputRowCount(),
+                        fragment.requiredWorkerId()));
+            }
+            newIdsByOldId.add(newIds);
+        }
+        return fragments.size() > ResultSources.MAX_FRAGMENT_COUNT ? plan.fragments() : List.copyOf(fragments);
+    }
+}

@@ -1,0 +1,101 @@
+package dev.zaffre.coordinator.execution;
+
+import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.SortKey;
+import dev.zaffre.plan.WindowCall;
+import dev.zaffre.plan.WindowTies;
+import dev.zaffre.sql.logical.Types;
+import java.util.List;
+
+/** Proves that every attempt of {@code plan} computes the same multiset of rows, in whichever order. */
+record RepeatableValues(QueryPlan plan) {
+    /**
+     * Returns whether the output of {@code step} is repeatable, apart from which rows pass its last limits. Those must pass
+     * {@code endOffset} rows, where the caller ends the output of all attempts together.
+     */
+    boolean isRepeatable(PlanNode step, long endOffset) {
+        return plan.images().stream().allMatch(RepeatableValues::isRepeatableImage)
+                && isRepeatableUpTo(step, endOffset);
+    }
+
+    private static boolean isRepeatableImage(ImageSpec spec) {
+        return !(spec instanceof ImageSpec.QueryImage image)
+                || new RepeatableValues(image.plan())
+                        .isRepeatable(image.plan().getRoot().root(), Long.MAX_VALUE);
+    }
+
+    private boolean isRepeatableUpTo(PlanNode step, long endOffset) {
+        return switch (step) {
+            case PlanNode.RemoteSource source ->
+                source.fragmentIds().stream()
+                        .allMatch(
+                                id -> isRepeatableUpTo(plan.fragments().get(id).root(), endOffset));
+            case PlanNode.Project project when project.filter() == null -> isRepeatableUpTo(project.input(), endOffset);
+            case PlanNode.Limit limit
+            when PinnedLimits.isPinned(plan, limit) ->
+                PinnedLimits.listProducers(plan, limit).stream()
+                        .allMatch(producer -> isRepeatableUpTo(PinnedLimits.removeTaskLimit(producer), Long.MAX_VALUE));
+            case PlanNode.Limit limit
+            when limit.offset() == 0 && limit.limit() >= endOffset -> isRepeatableUpTo(limit.input(), endOffset);
+            case PlanNode.Sort sort when sort.limit() >= endOffset -> isRepeatableUpTo(sort.input(), Long.MAX_VALUE);
+            default -> {
+                PlanNode input = step.input();
+                yield input == null || (isDeterministic(step) && isRepeatableUpTo(input, Long.MAX_VALUE));
+            }
+        };
+    }
+
+    private boolean isDeterministic(PlanNode step) {
+        return switch (step) {
+            // The filter above the window removes the rows that a rank filter may or may not drop.
+            case PlanNode.Project _,
+                    PlanNode.Expand _,
+                    PlanNode.BroadcastJoin _,
+                    PlanNode.ImageRows _,
+                    PlanNode.PartitionedJoin _,
+                    PlanNode.RankFilter _ -> true;
+            case PlanNode.RandomColumn random -> random.seed() != 0;
+            case PlanNode.Sort _, PlanNode.Limit _ -> hasTotalOrder(step);
+            case PlanNode.Aggregate aggregate ->
+                aggregate.getOutputTypes().stream().noneMatch(Types::isApproximate)
+                        && aggregate.calls().stream()
+                                .map(AggregateCall::function)
+                                .noneMatch(function -> function == AggregateCall.Function.ANY_VALUE
+                                        || function == AggregateCall.Function.POWER_SUMS);
+            case PlanNode.Window window ->
+                window.calls().stream().noneMatch(RepeatableValues::isFloatingPointSum)
+                        && (!WindowTies.dependsOnTieOrder(window) || hasTotalOrder(window));
+            default -> false;
+        };
+    }
+
+    private static boolean isFloatingPointSum(WindowCall call) {
+        return call.function() == WindowCall.Function.POWER_SUMS
+                || (call.function() == WindowCall.Function.SUM && Types.isApproximate(call.type()));
+    }
+
+    /** Returns whether the rows of each task are in the order of a sort in which only equal rows are tied. */
+    private boolean hasTotalOrder(PlanNode step) {
+        return switch (step) {
+            case PlanNode.Sort sort -> coversAllColumns(sort.order(), sort);
+            case PlanNode.Project project -> hasTotalOrder(project.input());
+            case PlanNode.Window window -> hasTotalOrder(window.input());
+            case PlanNode.Limit limit -> hasTotalOrder(limit.input());
+            case PlanNode.RemoteSource source -> {
+                Fragment producer = plan.fragments().get(source.fragmentIds().getFirst());
+                yield producer.output() instanceof Output.Merge merge && coversAllColumns(merge.order(), source);
+            }
+            default -> false;
+        };
+    }
+
+    private static boolean coversAllColumns(List<SortKey> order, PlanNode step) {
+        return order.stream().map(SortKey::columnIndex).distinct().count()
+                == step.getOutputTypes().size();
+    }
+}

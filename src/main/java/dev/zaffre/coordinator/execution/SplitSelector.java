@@ -1,0 +1,133 @@
+package dev.zaffre.coordinator.execution;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import dev.zaffre.coordinator.scheduling.LayoutRequest;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanChains;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.storage.Split;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+
+/** Selects the splits, and the parts of splits, that hold exactly the rows of the {@link PinnedLimits} of one attempt. */
+final class SplitSelector {
+    /** Each count reads this many times the rows of the previous one. */
+    private static final int COUNT_GROWTH_FACTOR = 4;
+
+    private final LayoutRequest request;
+    private final BiPredicate<LayoutRequest, ResultTarget> runner;
+    private final List<Fragment> fragments;
+    private final Map<Integer, List<Split>> splitsByFragment;
+
+    /** {@code runner} runs an attempt that counts rows, and returns whether it has succeeded. */
+    SplitSelector(LayoutRequest request, BiPredicate<LayoutRequest, ResultTarget> runner) {
+        this.request = request;
+        this.runner = runner;
+        fragments = new ArrayList<>(request.plan().fragments());
+        splitsByFragment = new HashMap<>(request.splitsByFragment());
+    }
+
+    /** Returns the request to run instead; empty if a count has failed. Call it once. */
+    Optional<LayoutRequest> selectSplits() {
+        QueryPlan plan = request.plan();
+        for (Fragment consumer : plan.fragments()) {
+            PlanNode.Limit limit = PinnedLimits.findFirstLimit(consumer);
+            if (limit != null && PinnedLimits.isPinned(plan, limit)) {
+                if (!trySelectRows(limit)) {
+                    return Optional.empty();
+                }
+                PlanNode withoutOffset = new PlanNode.Limit(limit.input(), 0, limit.limit());
+                fragments.set(
+                        consumer.id(),
+                        consumer.withRoot(PlanChains.replaceStep(consumer.root(), limit, withoutOffset)));
+            }
+        }
+        return Optional.of(
+                new LayoutRequest(plan.withParts(plan.images(), fragments), request.tables(), splitsByFragment));
+    }
+
+    private boolean trySelectRows(PlanNode.Limit limit) {
+        long endOffset = LongMath.saturatedAdd(limit.offset(), limit.limit());
+        // Without an end, the splits after the offset need no count.
+        long lastCutOffset = endOffset == Long.MAX_VALUE ? limit.offset() : endOffset;
+        long offset = 0;
+        for (List<Fragment> copies :
+                Lists.partition(PinnedLimits.listProducers(request.plan(), limit), PinnedLimits.FRAGMENTS_PER_SCAN)) {
+            Fragment scan = copies.getFirst();
+            List<Split> wholeSplits = new ArrayList<>();
+            copies.forEach(copy -> splitsByFragment.put(copy.id(), copy.id() == scan.id() ? wholeSplits : List.of()));
+            List<Split> splits = request.tables().listSplits((PlanNode.Scan) scan.getSource());
+            List<Long> rowCounts = new ArrayList<>();
+            int index = 0;
+            for (; index < splits.size() && offset < lastCutOffset; index++) {
+                if (index == rowCounts.size()
+                        && !tryCountRows(scan, listNextSplits(splits, index, lastCutOffset - offset), rowCounts)) {
+                    return false;
+                }
+                long rowCount = rowCounts.get(index);
+                long startRow = Math.clamp(limit.offset() - offset, 0, rowCount);
+                long endRow = Math.min(endOffset - offset, rowCount);
+                if (startRow < endRow && endRow - startRow == rowCount) {
+                    wholeSplits.add(splits.get(index));
+                } else if (startRow < endRow) {
+                    Fragment part = copies.get(startRow > 0 ? 1 : 2);
+                    fragments.set(
+                            part.id(),
+                            part.withRoot(new PlanNode.Limit(
+                                    PinnedLimits.removeTaskLimit(scan), startRow, endRow - startRow)));
+                    splitsByFragment.put(part.id(), List.of(splits.get(index)));
+                }
+                offset += rowCount;
+            }
+            if (endOffset == Long.MAX_VALUE) {
+                wholeSplits.addAll(splits.subList(index, splits.size()));
+            }
+        }
+        return true;
+    }
+
+    /** Returns the splits from {@code startIndex} on that have {@code minRowCount} rows before any filter. */
+    private static List<Split> listNextSplits(List<Split> splits, int startIndex, long minRowCount) {
+        int endIndex = startIndex;
+        long rowCount = 0;
+        while (endIndex < splits.size()
+                && (rowCount < minRowCount || endIndex < (long) COUNT_GROWTH_FACTOR * startIndex)) {
+            rowCount += splits.get(endIndex++).rowCount();
+        }
+        return splits.subList(startIndex, endIndex);
+    }
+
+    /** Appends to {@code rowCounts} the rows that {@code scan} emits for each of {@code splits}. */
+    private boolean tryCountRows(Fragment scan, List<Split> splits, List<Long> rowCounts) {
+        PlanNode step = PinnedLimits.removeTaskLimit(scan);
+        while (step instanceof PlanNode.Project project && project.filter() == null) {
+            step = project.input();
+        }
+        if (step instanceof PlanNode.Scan source && source.filter() == null) {
+            splits.forEach(split -> rowCounts.add((long) split.rowCount()));
+            return true;
+        }
+        PlanNode rows = step instanceof PlanNode.Project project
+                ? new PlanNode.Project(project.input(), project.filter(), List.of())
+                : new PlanNode.Project(step, null, List.of());
+        Output gather = new Output.Gather(null);
+        List<Fragment> countFragments = List.of(
+                new Fragment(0, rows, Fragment.Placement.SOURCE, gather, scan.estimatedInputRowCount(), null),
+                new Fragment(
+                        1, new PlanNode.RemoteSource(List.of(0), List.of()), Fragment.Placement.ROOT, gather, 0, null));
+        QueryPlan plan = new QueryPlan(List.of(), List.of(), countFragments, false, 0, 0);
+        CountingTarget counts = new CountingTarget();
+        if (!runner.test(new LayoutRequest(plan, request.tables(), Map.of(0, splits)), counts)) {
+            return false;
+        }
+        splits.forEach(split -> rowCounts.add(counts.getRowCount(split.id())));
+        return true;
+    }
+}
