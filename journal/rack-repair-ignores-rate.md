@@ -13,7 +13,6 @@ while its coordinator drains or adds a worker.
 
 **Result.** At 1 MB a second, 17 files of 1 MB had arrived after 20 s. A drain on the other coordinator then took 3.7 s.
 
-**Cost.** Files stay in one rack for longer. The rate is an average: each batch is copied at full speed. For a worker of the previous
-release, the coordinator applies its own setting.
+**Cost.** Files stay in one rack for longer. The rate is an average: each batch is copied at full speed.
 
 **Tests.** `CommitSafetyTest.theCopiesToASecondRackAreLimitedByTheRepairRate` and `aRackRepairThatWaitsForItsRateDoesNotDelayADrain`.

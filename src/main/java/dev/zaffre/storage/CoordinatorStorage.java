@@ -75,9 +75,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 stallGuard.failPendingTasks(TableAdministration.createInDoubtException(createStallError()));
             }
         });
-        executor.execute(() -> runRackRepairs(
-                options.configuration().get(StorageSettings.REPORT_INTERVAL),
-                options.configuration().get(StorageSettings.REPAIR_RATE)));
+        executor.execute(() -> runRackRepairs(options.configuration().get(StorageSettings.REPORT_INTERVAL)));
         executor.execute(() -> tableChanges
                 .getMaintenance()
                 .runRounds(
@@ -199,12 +197,10 @@ public final class CoordinatorStorage implements AutoCloseable {
                         + " has stalled. Use another coordinator, or repeat the request later");
     }
 
-    private void runRackRepairs(Duration interval, long defaultRate) {
+    private void runRackRepairs(Duration interval) {
         RepairThrottle throttle = new RepairThrottle(workerId -> {
             Holdings.Worker worker = holdings.findWorker(workerId);
-            return worker == null || worker.report().repairRate() == 0
-                    ? defaultRate
-                    : worker.report().repairRate();
+            return worker == null ? 0 : worker.report().repairRate();
         });
         while (!Thread.currentThread().isInterrupted()) {
             Stopwatch stopwatch = Stopwatch.createStarted();

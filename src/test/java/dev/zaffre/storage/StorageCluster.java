@@ -197,7 +197,7 @@ final class StorageCluster implements AutoCloseable {
                                 Set.of(),
                                 false,
                                 availableBytes,
-                                0),
+                                Long.MAX_VALUE),
                         Duration.ofSeconds(30))
                 .join();
         return transport;

@@ -47,7 +47,7 @@ public final class StorageMessages {
      * @param addedFileIds the files that it holds and did not at its previous report on this connection
      * @param damagedFileIds files that occupy its disk but that it does not serve
      * @param availableBytes the space for further copies
-     * @param repairRate its {@code storage.repair_rate}, or 0 from an earlier release
+     * @param repairRate its {@code storage.repair_rate}
      */
     public record Report(
             NodeAddress address,
