@@ -65,6 +65,9 @@ public final class CatalogNode {
     /** The log with which this node entered its group. */
     private @Nullable VoterLog initialLog;
 
+    /** False from a start without a log until a group names this process, because an earlier process may have voted in any other. */
+    private boolean hasKeptDisk;
+
     private volatile boolean hasWriteFailed;
     private volatile BooleanSupplier isDiskUnusable = () -> false;
     private volatile boolean isLeader;
@@ -77,6 +80,7 @@ public final class CatalogNode {
         peers = new PeerDirectory(self);
         branches = new BranchTracker(environment, peers);
         if (stored != null) {
+            hasKeptDisk = stored.log() != null;
             enterGroup(stored.group(), stored.log());
         }
     }
@@ -399,10 +403,12 @@ public final class CatalogNode {
             LOGGER.info("The voters of the catalog are {}", next.listVoterIds());
         }
         // Without a log, a voter shows that it has lost its disk. If all have, the group's commits are unknown.
-        boolean hasKeptDisk = !hasDiverged
-                && previousId != null
-                && previousId.clusterId() == next.id().clusterId();
-        VoterLog log = hasKeptDisk || next.voters().contains(self) ? VoterLog.createEmpty(next) : null;
+        hasKeptDisk = next.voters().contains(self)
+                || (hasKeptDisk
+                        && !hasDiverged
+                        && previousId != null
+                        && previousId.clusterId() == next.id().clusterId());
+        VoterLog log = hasKeptDisk ? VoterLog.createEmpty(next) : null;
         // The lease of another history must end before any thread can see the new group.
         if (client != null
                 && (hasDiverged

@@ -69,9 +69,8 @@ final class OfflineCatalog {
             return;
         }
         VoterGroup group = StoredBranches.selectNewest(groups).group();
-        List<String> missingIds = group.listVoterIds().stream()
-                .filter(id -> hasLostLog(id, group))
-                .toList();
+        List<String> missingIds =
+                group.listVoterIds().stream().filter(this::hasLostLog).toList();
         if (!group.intersectsEveryQuorum(group.voters().size() - missingIds.size())) {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION,
@@ -82,15 +81,15 @@ final class OfflineCatalog {
         }
     }
 
-    /** A voter with an earlier group, as after an interrupted {@link #writeState}, has confirmed nothing in {@code group}. */
-    private boolean hasLostLog(String voterId, VoterGroup group) {
+    /** A voter with the log of an earlier group, as after an interrupted {@link #writeState}, has confirmed nothing since. */
+    private boolean hasLostLog(String voterId) {
         StorageDirectory directory = readDirectoriesById.get(voterId);
         if (directory == null) {
             return true;
         }
         CatalogFile file = new CatalogFile(directory);
         StoredGroup stored = file.readGroup();
-        return stored == null ? file.readFormat3Catalog() == null : stored.isOfGroup(group) && stored.log() == null;
+        return stored == null ? file.readFormat3Catalog() == null : stored.log() == null;
     }
 
     /** Returns the newest tables on any of the disks. For format 3, it first stores each manifest as one blob. */

@@ -93,6 +93,32 @@ class CatalogRecoveryTest {
         assertAppends(second);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEmptyDiskThatFirstAdoptsAnEarlierGroupCountsAsNoLog(boolean isRestarted) {
+        Machine erased = workers.getFirst();
+        Machine stale = workers.getLast();
+        first.kill();
+        stale.restart(stale.disk);
+        history.runFor(TIMEOUT);
+        stale.kill();
+        assertAppends(second);
+        cluster.listMachines().forEach(Machine::kill);
+        first.start();
+        erased.restart(null);
+        history.runFor(TIMEOUT);
+        if (isRestarted) {
+            erased.restart(erased.disk);
+        }
+        stale.start();
+        history.runFor(TIMEOUT);
+
+        assertThat(recoverCluster(first, Set.of())).isCompletedExceptionally();
+
+        cluster.listMachines().forEach(Machine::start);
+        assertAppends(first);
+    }
+
     @Test
     void aCommitThatARecoveryCompletesTakesEffectOnce() {
         workers.forEach(Machine::pause);
