@@ -7,7 +7,7 @@ import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.LinkProbe;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -30,8 +30,8 @@ public final class WorkerSession {
     private final Predicate<String> isDrained;
     private final Predicate<String> hasDiskFailed;
     private final long joinedNanos = System.nanoTime();
-    /** The workers that this one cannot exchange rows with. */
-    private final Set<WorkerSession> brokenLinks = ConcurrentHashMap.newKeySet();
+    /** The workers that this one cannot exchange rows with, each with the System.nanoTime of the first report. */
+    private final Map<WorkerSession, Long> brokenLinks = new ConcurrentHashMap<>();
 
     private long skippedNanos;
     private long silentNanos;
@@ -95,14 +95,21 @@ public final class WorkerSession {
 
     /** Returns whether the worker is neither lost nor cut off from other workers. */
     public boolean isResponsive() {
-        return !isLost() && (brokenLinks.isEmpty() || brokenLinks.stream().noneMatch(this::isCauseOfBrokenLinkTo));
+        return !isLost()
+                && (brokenLinks.isEmpty() || brokenLinks.keySet().stream().noneMatch(this::isCauseOfBrokenLinkTo));
+    }
+
+    /** Returns whether the link to one of {@code peers} has been broken since {@code sinceNanos}. */
+    public boolean hasBrokenLink(List<WorkerSession> peers, long sinceNanos) {
+        return brokenLinks.entrySet().stream()
+                .anyMatch(link -> sinceNanos - link.getValue() > 0 && peers.contains(link.getKey()));
     }
 
     /** Records that two workers that both answer this coordinator cannot reach each other. One of them is avoided until a probe succeeds. */
     public void recordBrokenLink(WorkerSession peer) {
         if (!peer.isLost() && !peer.equals(this)) {
-            peer.brokenLinks.add(this);
-            if (brokenLinks.add(peer)) {
+            peer.brokenLinks.putIfAbsent(this, System.nanoTime());
+            if (brokenLinks.putIfAbsent(peer, System.nanoTime()) == null) {
                 PROBE_DELAY.execute(() -> probeLink(peer));
             }
         }
@@ -138,7 +145,7 @@ public final class WorkerSession {
         var _ = LinkProbe.probeLink(connection, peer.getAddress())
                 .exceptionally(_ -> false)
                 .thenAccept(isReachable -> {
-                    if (isReachable || !connection.isOpen() || !brokenLinks.contains(peer)) {
+                    if (isReachable || !connection.isOpen() || !brokenLinks.containsKey(peer)) {
                         brokenLinks.remove(peer);
                         peer.brokenLinks.remove(this);
                     } else {
@@ -192,7 +199,7 @@ public final class WorkerSession {
 
     /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected. */
     void checkSilence(Duration silence, Duration timeout) {
-        brokenLinks.removeIf(WorkerSession::isLost);
+        brokenLinks.keySet().removeIf(WorkerSession::isLost);
         if (silence.isZero()) {
             // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
             recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));

@@ -244,7 +244,7 @@ final class PlanExecution {
                 services.memoryShortage()
                         .recordRejection(getWorkload(), memoryWait.elapsed(), target.mayRetainWorkers());
             }
-            scope.await(admission.awaitRetry(acknowledgement));
+            scope.await(admission.awaitRetry(acknowledgement), this::checkOutage);
         } else {
             images.releaseLeaseUnlessIntact();
             memoryWait.reset();
@@ -359,6 +359,23 @@ final class PlanExecution {
     private void checkOutage() {
         retries.checkOutage(() ->
                 canAvoidWorkers(new LayoutRequest(plan, tables, remainingSplits), worker -> !worker.isResponsive()));
+        retries.checkPartition(() -> services.views().getView(false).getMembers(), this::listExchangingWorkers);
+    }
+
+    /** Returns the workers of the next attempt if they send rows to each other. */
+    private List<WorkerSession> listExchangingWorkers() {
+        try {
+            AttemptPlacement placement = predictPlacement(new LayoutRequest(plan, tables, remainingSplits));
+            return placement.layout().hasConsumerOnWorker() ? placement.workers() : List.of();
+        } catch (ZaffreException _) {
+            return List.of();
+        }
+    }
+
+    private AttemptPlacement predictPlacement(LayoutRequest request) {
+        ClusterView view = services.views().getView(false);
+        return services.planner()
+                .placeAttempt(request, view, retries.getFaultyWorkerIds(), isInteractive(), /* concurrentCount= */ 1);
     }
 
     private State handleFailure(ZaffreException failure, @Nullable String workerId) {
@@ -435,14 +452,7 @@ final class PlanExecution {
 
     private boolean canAvoidWorkers(LayoutRequest request, Predicate<WorkerSession> isUnusable) {
         try {
-            ClusterView view = services.views().getView(false);
-            return services
-                    .planner()
-                    .placeAttempt(
-                            request, view, retries.getFaultyWorkerIds(), isInteractive(), /* concurrentCount= */ 1)
-                    .workers()
-                    .stream()
-                    .noneMatch(isUnusable);
+            return predictPlacement(request).workers().stream().noneMatch(isUnusable);
         } catch (ZaffreException e) {
             return e instanceof RequiredWorkerLostException;
         }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class RetryPolicy {
 
     /** Also covers waits for a turn or an image. With one more attempt after it, it stays below 30 s. */
     private static final Duration MAX_UNRUNNABLE_TIME = Duration.ofSeconds(19);
+
+    /** A broken link is reported after up to 6 s, and an attempt that starts just before this time takes as long. */
+    private static final Duration MAX_PARTITION_TIME = Duration.ofSeconds(15);
 
     private static final int MIN_ATTEMPT_COUNT = 4;
     private static final int MIN_CORRUPTION_COUNT = 3;
@@ -46,6 +50,7 @@ final class RetryPolicy {
     private final List<WorkerSession> usedWorkers = new ArrayList<>();
 
     private final LongSupplier clock;
+    private final long startNanos;
     private long lastFailureNanos;
     private long outageStartNanos;
 
@@ -78,6 +83,7 @@ final class RetryPolicy {
     RetryPolicy(LongSupplier clock, boolean waitsForOutages, CrashHistory crashes) {
         this.crashes = crashes;
         this.clock = clock;
+        startNanos = clock.getAsLong();
         this.waitsForOutages = waitsForOutages;
     }
 
@@ -142,6 +148,27 @@ final class RetryPolicy {
         } else if (clock.getAsLong() - lastRunnableNanos > MAX_UNRUNNABLE_TIME.toNanos()) {
             throw new FinalFailure(pendingFailure.getCode(), String.valueOf(pendingFailure.getMessage()));
         }
+    }
+
+    /**
+     * Throws if the stage needs a link that has long been broken. It may never have run, because the attempts that wait on that
+     * link hold the permits and the memory.
+     */
+    void checkPartition(
+            Supplier<List<WorkerSession>> listMembers, Supplier<List<WorkerSession>> listExchangingWorkers) {
+        long limitNanos = clock.getAsLong() - MAX_PARTITION_TIME.toNanos();
+        if (limitNanos - startNanos > 0
+                && isPartitioned(listMembers.get(), limitNanos)
+                && isPartitioned(listExchangingWorkers.get(), limitNanos)) {
+            throw new FinalFailure(
+                    ErrorCode.WORKER_LOST,
+                    "The workers that this query needs have not reached each other for %d s"
+                            .formatted(MAX_PARTITION_TIME.toSeconds()));
+        }
+    }
+
+    private static boolean isPartitioned(List<WorkerSession> workers, long sinceNanos) {
+        return workers.stream().anyMatch(worker -> worker.hasBrokenLink(workers, sinceNanos));
     }
 
     /** An attempt on a worker that has joined during the outage ends that outage. */

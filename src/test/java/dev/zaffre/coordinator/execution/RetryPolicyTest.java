@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.dispatch.ControlMessages.Join;
@@ -175,6 +176,22 @@ class RetryPolicyTest {
         waitedNanos += TimeUnit.SECONDS.toNanos(20);
 
         assertThatThrownBy(() -> policy.checkOutage(() -> false)).hasMessage("No response to a ping");
+    }
+
+    @Test
+    void aWaitingStageFailsOnlyIfItNeedsALinkThatHasLongBeenBroken() {
+        try (Transport first = TestNodes.startTransport("worker-0");
+                Transport second = TestNodes.startTransport("worker-1")) {
+            List<WorkerSession> workers = List.of(createSession(first), createSession(second));
+            workers.getFirst().recordBrokenLink(workers.getLast());
+            policy.checkPartition(() -> workers, () -> workers);
+
+            waitedNanos = TimeUnit.SECONDS.toNanos(16);
+
+            policy.checkPartition(() -> workers, () -> workers.subList(0, 1));
+            assertThatThrownBy(() -> policy.checkPartition(() -> workers, () -> workers))
+                    .isInstanceOf(FinalFailure.class);
+        }
     }
 
     static WorkerSession createSession(Transport transport) {
