@@ -28,6 +28,9 @@ final class LookupJoinOperator implements Operator {
     /** The expected size of the looked-up rows of one range. The rest of a block is for rows above the average. */
     private static final long RANGE_BYTE_COUNT = RowBlock.MAX_BOUNDED_BYTE_COUNT / 4;
 
+    /** The heap of the arrays of {@link #prober} and {@link #output}, for each row of a range. */
+    private static final int HEAP_BYTES_PER_ROW = 80;
+
     private final List<Type> inputTypes;
     private final int keyColumnIndex;
     private final int batchSize;
@@ -43,6 +46,9 @@ final class LookupJoinOperator implements Operator {
     private @Nullable HeldBatch mergedBatch;
     /** The batch that the last output refers to. */
     private @Nullable HeldBatch emittedBatch;
+
+    /** The most rows of a range, once its heap is reserved. Until then it is 0. */
+    private int maxRangeRowCount;
 
     private long queuedInputBytes;
     private long queuedRowCount;
@@ -275,7 +281,10 @@ final class LookupJoinOperator implements Operator {
     /** Probes the next range of {@code held}. If its rows do not fit, the batch is left without a probe. */
     private void probeBatch(HeldBatch held) {
         RowCache cache = getCache();
-        held.selectRange((int) Math.max(1, RANGE_BYTE_COUNT / cache.estimateRowBytes()));
+        if (maxRangeRowCount == 0) {
+            maxRangeRowCount = memory.reserveHeapRows(batchSize, HEAP_BYTES_PER_ROW);
+        }
+        held.selectRange(Math.clamp(RANGE_BYTE_COUNT / cache.estimateRowBytes(), 1, maxRangeRowCount));
         Batch input = held.getProbedInput();
         try {
             prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), held.getProbeResult());

@@ -13,7 +13,7 @@ final class PackedProber {
     private final PackedKeys packedKeys = new PackedKeys();
     private long[] entries = new long[0];
     private PackedLayout entryLayout = new PackedLayout(0);
-    private long[][] codes = new long[0][];
+    private long[] codes = new long[0];
     private int[] missedRows = new int[0];
     private int missCount;
 
@@ -58,9 +58,6 @@ final class PackedProber {
         PackedCache cache = rowCache.getPackedCache();
         RowBlock rows = group.getRows();
         loadKeys(group.getKeys(), rows.getRowCount());
-        if (codes.length != rowCache.getProjection().columns().size()) {
-            codes = new long[rowCache.getProjection().columns().size()][entries.length];
-        }
         return cache.writeTable(table -> {
             if (!cache.trySetLayout(table, table.getLayout().widenForRows(rows, codes))) {
                 cache.close();
@@ -76,7 +73,7 @@ final class PackedProber {
         if (entries.length < rowCount) {
             entries = new long[Math.max(rowCount, 2 * entries.length)];
             missedRows = new int[entries.length];
-            codes = new long[0][];
+            codes = new long[entries.length];
         }
         packedKeys.loadKeys(keys, rowCount);
     }

@@ -45,6 +45,9 @@ public final class MemoryContext implements AutoCloseable {
     @GuardedBy("this")
     private long heapBytes;
 
+    @GuardedBy("this")
+    private long joinHeapBytes;
+
     /** The heap of the top-level context and all its descendants. */
     private final AtomicLong rootHeapBytes;
 
@@ -146,6 +149,14 @@ public final class MemoryContext implements AutoCloseable {
         heapBytes += byteCount;
     }
 
+    /** As {@link #reserveHeap}, for the arrays of a join. Returns their length, which is below {@code maxRowCount} if the heap is scarce. */
+    public synchronized int reserveHeapRows(int maxRowCount, int bytesPerRow) {
+        reserveHeap((long) JoinHeap.MIN_ROW_COUNT * bytesPerRow);
+        int rowCount = JoinHeap.reserveRows(maxRowCount, bytesPerRow);
+        joinHeapBytes += (long) rowCount * bytesPerRow;
+        return rowCount;
+    }
+
     /** Returns whether the state in this context may grow by {@code byteCount}, or must spill or flush first. */
     public boolean canGrow(long byteCount) {
         if (usedBytes.get() + byteCount <= GUARANTEED_BYTES) {
@@ -184,6 +195,7 @@ public final class MemoryContext implements AutoCloseable {
             openChildren = List.copyOf(children);
             account(-externalBytes);
             OperatorHeap.releaseBytes(heapBytes);
+            JoinHeap.releaseBytes(joinHeapBytes);
             rootHeapBytes.addAndGet(-heapBytes);
             blockSizesByAddress.forEach((address, blockSize) -> {
                 account(-blockSize);

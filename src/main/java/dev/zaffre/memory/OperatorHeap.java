@@ -26,14 +26,14 @@ final class OperatorHeap {
         if (queryBytes > LARGE_QUERY_LIMIT) {
             throw new ZaffreException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                    "The expressions of the query need more than %s of a node's Java heap"
+                    "The expressions and joins of the query need more than %s of a node's Java heap"
                             .formatted(Units.formatSize(LARGE_QUERY_LIMIT)));
         }
         long restartableLimit = queryBytes <= MAX_SMALL_QUERY_BYTES ? LIMIT : LARGE_QUERY_LIMIT;
         if (USED_BYTES.addAndGet(addedBytes) > (isRestartable ? restartableLimit : UNRESTARTABLE_LIMIT)) {
             releaseBytes(addedBytes);
             throw new ZaffreException(
-                    ErrorCode.BUSY, "The expressions of other queries fill their share of the Java heap");
+                    ErrorCode.BUSY, "The expressions and joins of other queries fill their share of the Java heap");
         }
     }
 

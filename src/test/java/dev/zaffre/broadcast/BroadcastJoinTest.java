@@ -9,6 +9,8 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.StreamingOperator;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BroadcastJoinTest {
@@ -69,6 +72,37 @@ class BroadcastJoinTest {
                     .isEqualTo(joinType == JoinType.SEMI ? createColumn(1L) : createColumn(1L, 1L));
         }
         assertThat(cluster.sumMetric("builds")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "LEFT", "SEMI", "ANTI"})
+    void joinTakesSmallBatchesIfTheHeapIsScarce(JoinType joinType) {
+        List<Type> types = List.of(Type.BIGINT);
+        List<List<Object>> probeRows = LongStream.range(0, 1000)
+                .mapToObj(row -> List.<Object>of(row % 5))
+                .toList();
+        BroadcastJoin node = new BroadcastJoin(
+                new PlanNode.Values(types, List.of()), joinType, 0, types, KEY, null, null, KEY, List.of());
+        ImageDescriptor image = cluster.acquireDescriptor(
+                TestTable.create(cluster, types, createColumn(1L, 2L, 1L)).createSpec(KEY));
+        List<List<Object>> expectedRows = worker.runJoin(node, image, probeRows);
+        OperatorFactory sizeCheck = _ -> new StreamingOperator() {
+            @Override
+            protected Batch transform(Batch batch) {
+                assertThat(batch.rowCount()).isLessThanOrEqualTo(64);
+                return batch;
+            }
+        };
+        try (MemoryContext _ = OperatorHarness.occupyJoinHeap();
+                OperatorHarness harness = new OperatorHarness(1000)) {
+            OperatorFactory join = worker.store().createJoinFactory(node, image, harness.getFragment());
+            try {
+                assertThat(harness.run(OperatorHarness.createSource(types, probeRows), join, sizeCheck))
+                        .isEqualTo(expectedRows);
+            } finally {
+                join.close();
+            }
+        }
     }
 
     @Test

@@ -11,7 +11,9 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.JoinType;
+import dev.zaffre.testing.OperatorHarness;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -56,6 +58,20 @@ class PackedCacheTest {
                 assertJoinIsExact(fixture, keys, columns);
                 assertJoinIsExact(fixture, keys, columns);
             }
+        }
+    }
+
+    @Test
+    void lookupProbesSmallRangesIfTheHeapIsScarce() {
+        store.isPresent = _ -> true;
+        store.valueFunction = (key, _) -> "v1:" + key;
+        try (MemoryContext _ = OperatorHarness.occupyJoinHeap();
+                LookupFixture fixture = new LookupFixture(store, Map.of());
+                LookupFixture.Query query = fixture.startQuery(200)) {
+            query.addKeys(createKeys(0, 200));
+
+            assertThat(query.readBatch().rowCount()).isEqualTo(64);
+            assertThat(query.readRows()).isEqualTo(LookupFixture.createExpectedRows("v1", createKeys(64, 200)));
         }
     }
 

@@ -14,6 +14,7 @@ import dev.zaffre.execution.Pipeline;
 import dev.zaffre.execution.SourceOperator;
 import dev.zaffre.execution.StreamingOperator;
 import dev.zaffre.memory.MemoryArbiter;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.QueryMemory;
 import dev.zaffre.memory.SpillSpace;
@@ -49,6 +50,13 @@ public final class OperatorHarness implements AutoCloseable {
                 cpuAccount,
                 ioExecutor,
                 new SpillSpace(spillDirectory, "execution.spill_limit", Long.MAX_VALUE).createAccount(memory));
+    }
+
+    /** Takes the joins' share of the Java heap until the result is closed. */
+    public static MemoryContext occupyJoinHeap() {
+        MemoryContext memory = MemoryPool.UNLIMITED.createContext();
+        memory.reserveHeapRows((int) (Runtime.getRuntime().maxMemory() / 1024), 1024);
+        return memory;
     }
 
     public FragmentContext getFragment() {

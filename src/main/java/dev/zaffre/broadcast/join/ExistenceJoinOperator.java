@@ -24,7 +24,7 @@ final class ExistenceJoinOperator extends ProbeOperator {
         super(node, finder, context);
         this.node = node;
         this.index = index;
-        matched = new byte[context.getBatchSize()];
+        matched = new byte[finder.getMaxPairCount()];
         markScratch = new ScratchVector(Type.BOOLEAN, context.getMemory());
     }
 

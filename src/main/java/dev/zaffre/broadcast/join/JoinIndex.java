@@ -2,6 +2,7 @@ package dev.zaffre.broadcast.join;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.IntMath;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.broadcast.image.Bitmaps;
 import dev.zaffre.broadcast.image.ColumnSection;
@@ -20,7 +21,6 @@ import dev.zaffre.execution.ColumnMapper;
 import dev.zaffre.execution.ColumnMapper.Identity;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
-import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.Arrays;
@@ -34,6 +34,21 @@ import org.jspecify.annotations.Nullable;
  * that row to a column. Every result is NULL for a key without a match.
  */
 public final class JoinIndex implements AutoCloseable {
+    private static final ThreadLocal<MapperScratch> SCRATCH = ThreadLocal.withInitial(() -> new MapperScratch(0));
+
+    /** The arrays of one call of a mapper. A thread's mappers share them, since a scan may have one for each of many columns. */
+    private static final class MapperScratch {
+        final KeyProbe probe;
+        final int[] rows;
+        final int[] indexes;
+
+        MapperScratch(int capacity) {
+            probe = new KeyProbe(List.of(0), capacity);
+            rows = new int[capacity];
+            indexes = new int[capacity];
+        }
+    }
+
     private final ImageHandle handle;
     private final List<Type> imageTypes;
     private final List<SectionId> columnIds;
@@ -100,6 +115,13 @@ public final class JoinIndex implements AutoCloseable {
         return handle.getImage().resultNow();
     }
 
+    private static MapperScratch getScratch(int rowCount) {
+        if (SCRATCH.get().rows.length < rowCount) {
+            SCRATCH.set(new MapperScratch(IntMath.ceilingPowerOfTwo(rowCount)));
+        }
+        return SCRATCH.get();
+    }
+
     private static Buffer prepareZeros(ScratchVector scratch, int rowCount) {
         Buffer values = scratch.prepareValues(rowCount).slice(0, 8L * rowCount);
         values.fill((byte) 0);
@@ -107,8 +129,8 @@ public final class JoinIndex implements AutoCloseable {
     }
 
     /** Even a NULL image row is a readable row, because a chunk gives it the number of another row, or 0. */
-    private static int[] copyRows(Vector imageRows, int rowCount, int[] spareRows) {
-        int[] rows = ScratchArrays.ensureLength(spareRows, rowCount);
+    private static int[] copyRows(Vector imageRows, int rowCount) {
+        int[] rows = getScratch(rowCount).rows;
         Buffer values = imageRows.values();
         for (int row = 0; row < rowCount; row++) {
             rows[row] = (int) values.getLong(row);
@@ -118,15 +140,11 @@ public final class JoinIndex implements AutoCloseable {
 
     private static final class RowMapper implements ColumnMapper {
         private final KeyIndex index;
-        private final int batchSize;
         private final ScratchVector scratch;
         private final ScratchVector keyScratch;
-        private @Nullable KeyProbe probe;
-        private int[] unmatchedRows = {};
 
         RowMapper(KeyIndex index, OperatorContext context) {
             this.index = index;
-            batchSize = context.getBatchSize();
             scratch = new ScratchVector(Type.INTEGER, context.getMemory());
             keyScratch = new ScratchVector(Type.BIGINT, context.getMemory());
         }
@@ -156,7 +174,7 @@ public final class JoinIndex implements AutoCloseable {
             Buffer imageRows = scratch.prepareValues(rowCount);
             earlierRows.values().copyTo(0, imageRows, 0, 8L * rowCount);
             Buffer nulls = scratch.prepareNulls(rowCount);
-            unmatchedRows = ScratchArrays.ensureLength(unmatchedRows, rowCount);
+            int[] unmatchedRows = getScratch(rowCount).rows;
             int unmatchedCount = 0;
             for (int row = 0; row < rowCount; row++) {
                 boolean isMatched =
@@ -170,7 +188,7 @@ public final class JoinIndex implements AutoCloseable {
         }
 
         private Vector addMatches(Vector keys, int keyCount, IntUnaryOperator getRow, Buffer imageRows, Buffer nulls) {
-            probe = probe != null ? probe : new KeyProbe(List.of(0), batchSize);
+            KeyProbe probe = getScratch(keyCount).probe;
             int matchCount = keyCount == 0 ? 0 : probe.findMatches(new Batch(keyCount, List.of(keys)), index, null);
             int[] keyIndexes = probe.getProbeRows();
             int[] matchedRows = probe.getFirstRows();
@@ -187,7 +205,6 @@ public final class JoinIndex implements AutoCloseable {
         private final ColumnSection section;
         private final SectionId id;
         private final ScratchVector scratch;
-        private int[] rows = {};
 
         ValueMapper(ColumnSection section, SectionId id, ScratchVector scratch) {
             this.section = section;
@@ -210,7 +227,7 @@ public final class JoinIndex implements AutoCloseable {
 
         @Override
         public Vector map(Vector imageRows, int rowCount) {
-            rows = copyRows(imageRows, rowCount, rows);
+            int[] rows = copyRows(imageRows, rowCount);
             Vector values = section.gather(rows, rowCount, scratch);
             Buffer nulls = values.nulls();
             Buffer unmatched = imageRows.nulls();
@@ -226,8 +243,6 @@ public final class JoinIndex implements AutoCloseable {
         private final BuildFilter buildFilter;
         private final PairFilter filter;
         private final ScratchVector scratch;
-        private int[] rows = {};
-        private int[] indexes = {};
 
         FilterMapper(Image image, BuildFilter buildFilter, MemoryContext memory) {
             this.image = image;
@@ -238,7 +253,7 @@ public final class JoinIndex implements AutoCloseable {
 
         @Override
         public Vector map(Vector imageRows, int rowCount) {
-            rows = copyRows(imageRows, rowCount, rows);
+            int[] rows = copyRows(imageRows, rowCount);
             Buffer flags = prepareZeros(scratch, rowCount);
             Buffer rowBitmap = buildFilter.getSelection().rowBitmap();
             if (rowBitmap != null) {
@@ -247,7 +262,7 @@ public final class JoinIndex implements AutoCloseable {
                 }
             } else {
                 buildFilter.addEvaluations(rowCount, image);
-                indexes = ScratchArrays.ensureLength(indexes, rowCount);
+                int[] indexes = getScratch(rowCount).indexes;
                 Arrays.setAll(indexes, index -> index);
                 int count = filter.retainPairs(new Batch(rowCount, List.of()), indexes, rows, rowCount);
                 for (int index = 0; index < count; index++) {

@@ -12,6 +12,7 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
+import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,8 +42,11 @@ final class MatchFinder {
         this.buildFilter = buildFilter;
         BroadcastJoin node = join.node();
         index = image.index();
-        probe = new KeyProbe(node.probeKeys(), context.getBatchSize());
-        maxPairCount = image.limitBatchSize(context.getBatchSize());
+        // The probe, the cursors and the join's operator each have at most two int arrays.
+        int arrayCount = 2 + (index.getGroups() == null ? 0 : 2) + (node.joinType() == JoinType.INNER ? 0 : 2);
+        maxPairCount = context.getMemory()
+                .reserveHeapRows(image.limitBatchSize(context.getBatchSize()), arrayCount * Integer.BYTES);
+        probe = new KeyProbe(node.probeKeys(), maxPairCount);
         cursors = new GroupCursors(index.getGroups() == null ? 0 : maxPairCount);
         List<Type> probeTypes = node.input().getOutputTypes();
         Expression filter = node.buildFilter();

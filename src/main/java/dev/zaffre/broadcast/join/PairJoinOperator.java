@@ -37,7 +37,7 @@ final class PairJoinOperator extends ProbeOperator {
                     join.isEqualToProbeKey(columnIndex) ? null : image.getColumn(columnIndex),
                     new ScratchVector(node.imageTypes().get(columnIndex), context.getMemory())));
         }
-        int outerCapacity = node.joinType() == JoinType.LEFT ? context.getBatchSize() : 0;
+        int outerCapacity = node.joinType() == JoinType.LEFT ? finder.getMaxPairCount() : 0;
         outerProbeRows = new int[outerCapacity];
         outerImageRows = new int[outerCapacity];
         unmatchedFlags = context.getMemory().allocate(outerCapacity);

@@ -63,12 +63,12 @@ public final class PackedLayout {
     /**
      * Returns a layout that also holds {@code rows}, or null if one word is too narrow.
      *
-     * @param codes receives the codes of each column
+     * @param codes scratch space for the codes of one column
      */
-    public @Nullable PackedLayout widenForRows(RowBlock rows, long[][] codes) {
+    public @Nullable PackedLayout widenForRows(RowBlock rows, long[] codes) {
         PackedLayout layout = this;
-        for (int columnIndex = 0; columnIndex < codes.length && layout != null; columnIndex++) {
-            layout = layout.widenField(columnIndex, rows.getField(columnIndex).readCodes(rows, codes[columnIndex]));
+        for (int columnIndex = 0; columnIndex < getColumnCount() && layout != null; columnIndex++) {
+            layout = layout.widenField(columnIndex, rows.getField(columnIndex).readCodes(rows, codes));
         }
         return layout;
     }
@@ -77,13 +77,14 @@ public final class PackedLayout {
         return (keys.getTagBits() & ~getMask(getColumnCount())) == 0;
     }
 
-    /** Fills {@code entries} with the states of {@code rows} and the codes from {@link #widenForRows}, without tags. */
-    public void packRows(RowBlock rows, long[][] codes, long[] entries) {
+    /** Fills {@code entries} with the states and the codes of {@code rows}, without tags. {@code codes} is scratch space. */
+    public void packRows(RowBlock rows, long[] codes, long[] entries) {
         for (int row = 0; row < rows.getRowCount(); row++) {
             entries[row] = RowHeader.getState(rows.getHeader(row));
         }
-        for (int columnIndex = 0; columnIndex < codes.length; columnIndex++) {
-            addCodes(codes[columnIndex], shifts[columnIndex], rows.getRowCount(), entries);
+        for (int columnIndex = 0; columnIndex < getColumnCount(); columnIndex++) {
+            var _ = rows.getField(columnIndex).readCodes(rows, codes);
+            addCodes(codes, shifts[columnIndex], rows.getRowCount(), entries);
         }
     }
 
