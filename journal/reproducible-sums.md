@@ -26,8 +26,7 @@ beside a `DISTINCT` aggregate rounded its partial sums, and sums in one branch w
 **Fix.** `ExactDoubleSum` does not round. The estimate of 260 bytes for each group was wrong for ordinary data: a state holds 384 bits
 around its first value in the same 64 bytes, and allocates the whole range only for a value outside them. Windows use it too, and subtract
 the rows that leave a frame. It also replaces the sums of several window frames, of grouping sets, and of `sum(DISTINCT x)` beside `sum(x)`.
-Two groups of one plain `GROUP BY` still add in the order of their rows, as in PostgreSQL. `BinnedSum` remains for the plans of
-coordinators that are not yet upgraded.
+Two groups of one plain `GROUP BY` still add in the order of their rows, as in PostgreSQL. `BinnedSum` is gone.
 
 **Cost.** With 1M rows on two workers and three shared cores, two grouped sums took 0.45 s instead of 0.75 s. A running sum beside a total
 took 0.85 s instead of 0.3 s, because each row's sum is rounded on its own. Plans have new functions, which need upgraded workers.

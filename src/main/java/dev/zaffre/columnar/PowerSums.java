@@ -58,7 +58,7 @@ public final class PowerSums {
     }
 
     /** Adds {@code high + low} with Knuth's two-sum, and normalizes the pair so that its high part is the rounded sum. */
-    static void addPair(long address, double high, double low) {
+    private static void addPair(long address, double high, double low) {
         double previous = getHigh(address);
         double sum = previous + high;
         double addend = sum - previous;

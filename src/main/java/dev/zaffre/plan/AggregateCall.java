@@ -23,10 +23,6 @@ public record AggregateCall(Function function, int argumentIndex, Type type) {
         ANY_VALUE,
         /** The {@code PowerSums} of DOUBLE values or of other such results, as a VARBINARY that is never NULL. */
         POWER_SUMS,
-        /** As POWER_SUMS, but the {@code BinnedSum} of the values. Only coordinators of the previous release plan it. */
-        BINNED_SUM,
-        /** As BINNED_SUM, followed by the {@code BinnedSum} of the squares. */
-        BINNED_POWER_SUMS,
         /** As POWER_SUMS, but the encoded {@code ExactDoubleSum} of the values. */
         EXACT_SUM,
         /** As EXACT_SUM, followed by the {@code ExactDoubleSum} of the squares. */

@@ -141,8 +141,6 @@ public enum ScalarFunction {
     /** (error code literal, message literal): fails if any row evaluates it. */
     RAISE,
 
-    /** (result of BINNED_SUM or BINNED_POWER_SUMS): its sums in the form of a result of POWER_SUMS. */
-    ROUND_BINNED_SUMS,
     /** (DOUBLE, DOUBLE): the exact product minus the rounded one. */
     PRODUCT_ERROR,
     /** (POWER_SUMS of x, of y and of x * y, sum of PRODUCT_ERROR, DOUBLE count): the sum of the products of the deviations. */

@@ -93,7 +93,7 @@ final class GroupFormat {
             case ANY_VALUE -> new SelectingAccumulator(call, 0, fields, memory);
             case EXACT_SUM, EXACT_POWER_SUMS ->
                 new ExactSumsAccumulator(call, aggregation.inputTypes().get(call.argumentIndex()), fields, memory);
-            case POWER_SUMS, BINNED_SUM, BINNED_POWER_SUMS ->
+            case POWER_SUMS ->
                 new PowerSumsAccumulator(call, aggregation.inputTypes().get(call.argumentIndex()), fields, memory);
         };
     }

@@ -1,6 +1,5 @@
 package dev.zaffre.execution.aggregate;
 
-import dev.zaffre.columnar.BinnedSum;
 import dev.zaffre.columnar.PowerSums;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
@@ -11,31 +10,21 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.AggregateCall;
 
-/** POWER_SUMS, BINNED_SUM and BINNED_POWER_SUMS, of values or of their own partial results. */
+/** POWER_SUMS, of values or of its own partial results. */
 final class PowerSumsAccumulator extends NullSkippingAccumulator {
     private final boolean merges;
-    private final AggregateCall.Function function;
-    private final int size;
     private final int offset;
 
     PowerSumsAccumulator(AggregateCall call, Type argumentType, FieldAllocator fields, MemoryContext memory) {
         super(call.argumentIndex(), argumentType, memory);
         merges = argumentType.equals(call.type());
-        function = call.function();
-        size = switch (function) {
-            case BINNED_SUM -> BinnedSum.SIZE;
-            case BINNED_POWER_SUMS -> 2 * BinnedSum.SIZE;
-            default -> PowerSums.SIZE;
-        };
-        offset = fields.allocate(size);
+        offset = fields.allocate(PowerSums.SIZE);
     }
 
     @Override
     void addValues(Vector values, int count, long[] groups, RowPages stringPages) {
         for (int row = 0; row < count; row++) {
-            if (function != AggregateCall.Function.POWER_SUMS) {
-                addToBins(groups[row] + offset, values, row);
-            } else if (merges) {
+            if (merges) {
                 PowerSums.merge(groups[row] + offset, values.getStringAddress(row));
             } else {
                 PowerSums.addValue(groups[row] + offset, values.getDouble(row));
@@ -43,27 +32,14 @@ final class PowerSumsAccumulator extends NullSkippingAccumulator {
         }
     }
 
-    private void addToBins(long address, Vector values, int row) {
-        if (merges) {
-            for (int sumOffset = 0; sumOffset < size; sumOffset += BinnedSum.SIZE) {
-                BinnedSum.merge(address + sumOffset, values.getStringAddress(row) + sumOffset);
-            }
-            return;
-        }
-        BinnedSum.addValue(address, values.getDouble(row));
-        if (function == AggregateCall.Function.BINNED_POWER_SUMS) {
-            BinnedSum.addSquare(address + BinnedSum.SIZE, values.getDouble(row));
-        }
-    }
-
     @Override
     public Vector read(long[] groups, int count, ScratchVector target) {
         Buffer values = target.prepareValues(count);
         for (int index = 0; index < count; index++) {
-            long address = target.allocateStringBytes(size);
-            NativeMemory.copy(groups[index] + offset, address, size);
+            long address = target.allocateStringBytes(PowerSums.SIZE);
+            NativeMemory.copy(groups[index] + offset, address, PowerSums.SIZE);
             values.setLong(2L * index, address);
-            values.setLong(2L * index + 1, size);
+            values.setLong(2L * index + 1, PowerSums.SIZE);
         }
         return new Vector(target.getType(), values, null, null);
     }

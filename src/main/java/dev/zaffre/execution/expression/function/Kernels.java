@@ -44,12 +44,8 @@ public final class Kernels {
             case EXTRACT, DATE_TRUNC -> new TimeFieldKernel(call);
             case ADD_MONTHS, ADD_DAYS, ADD_MICROSECONDS, TIME_DIFFERENCE ->
                 new TimeArithmeticKernel(call.function(), firstType);
-            case PRECISE_SUM,
-                    SQUARED_DEVIATION_SUM,
-                    ROUND_BINNED_SUMS,
-                    ROUND_EXACT_SUMS,
-                    PRODUCT_ERROR,
-                    DEVIATION_PRODUCT_SUM -> new PowerSumsKernel(call.function());
+            case PRECISE_SUM, SQUARED_DEVIATION_SUM, ROUND_EXACT_SUMS, PRODUCT_ERROR, DEVIATION_PRODUCT_SUM ->
+                new PowerSumsKernel(call.function());
             case RAISE ->
                 _ -> {
                     throw new ZaffreException(ErrorCode.valueOf(getLiteralText(call, 0)), getLiteralText(call, 1));

@@ -1,6 +1,5 @@
 package dev.zaffre.execution.expression.function;
 
-import dev.zaffre.columnar.BinnedSum;
 import dev.zaffre.columnar.ExactDoubleSum;
 import dev.zaffre.columnar.PowerSums;
 import dev.zaffre.columnar.Vector;
@@ -15,23 +14,11 @@ record PowerSumsKernel(ScalarFunction function) implements Kernel {
             if (invocation.isNull(row)) {
                 continue;
             }
-            if (function == ScalarFunction.ROUND_BINNED_SUMS) {
-                roundBinnedSums(invocation, row);
-            } else if (function == ScalarFunction.ROUND_EXACT_SUMS) {
+            if (function == ScalarFunction.ROUND_EXACT_SUMS) {
                 roundExactSums(invocation, row);
             } else {
                 invocation.output().setDouble(row, computeResult(invocation, row));
             }
-        }
-    }
-
-    private static void roundBinnedSums(Invocation invocation, int row) {
-        Vector sums = invocation.getArgument(0);
-        long sumCount = sums.getStringLength(row) / BinnedSum.SIZE;
-        long address = invocation.allocateString(row, sumCount * PowerSums.PAIR_SIZE);
-        for (long index = 0; index < sumCount; index++) {
-            BinnedSum.roundToPair(
-                    sums.getStringAddress(row) + index * BinnedSum.SIZE, address + index * PowerSums.PAIR_SIZE);
         }
     }
 
