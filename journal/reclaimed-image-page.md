@@ -26,6 +26,7 @@ mapped file zeroed under a running worker, a join lost 1,372 of 4M rows and a wi
 | The staged rows of a build or a partitioned join | A frame is copied before it is verified. Symbol tables had no checksum, and now stay in memory |
 | A window's rows and states | Each 4 KB block is verified before and after its reads (`MappedBuffer`), and the output is a copy |
 | A spill file | A frame must have the checksum that was written at its position. Any intact frame was accepted |
+| A new segment | Its block checksums are computed from the file, so a wrong page could pass to every replica. They must now equal those of the written bytes |
 
 Segments, derived chunks, metadata, saved images and the spool were already read into memory and verified there.
 
@@ -39,4 +40,5 @@ between them, just after its use, and the disk returns the wrong bytes once and 
 in files 2.2 to 3.8 s instead of 1.6 to 3.2 s. Sections above 16 MB are encoded twice. The checksums take 1.6% of a mapped section and
 0.1% of a window's files, outside the memory limits.
 
-**Tests.** `LoadedSectionTest`, `MappedSectionTest`, `MappedWindowTest` and `SpillFileTest.intactFrameAtAnotherPositionIsDataCorrupt`.
+**Tests.** `LoadedSectionTest`, `MappedSectionTest`, `MappedWindowTest`, `SpillFileTest.intactFrameAtAnotherPositionIsDataCorrupt` and
+`SegmentWriterTest.fileThatIsReadBackWrongGetsNoChecksums`.

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * Writes a segment file, and computes its statistics from the values. The same batches give the same bytes. With a clustering
@@ -57,6 +58,9 @@ public final class SegmentWriter implements AutoCloseable {
     private final List<Integer> runBatchSizes = new ArrayList<>();
     private final List<SegmentSplit> splits = new ArrayList<>();
     private final List<List<ChunkStatistics>> statistics = new ArrayList<>();
+
+    /** The checksum of the written bytes of each {@link DataFile} block. */
+    private final List<CRC32C> blockChecksums = new ArrayList<>();
 
     /** Creates the file at {@code path}. The names in {@code clusteringKey} that {@code columns} lack are constants. */
     public SegmentWriter(Path path, List<Column> columns, List<String> clusteringKey) throws IOException {
@@ -95,9 +99,15 @@ public final class SegmentWriter implements AutoCloseable {
         writeRun();
         SegmentLayout layout = new SegmentLayout(columns, List.copyOf(splits));
         // The file's id is a hash of its bytes, so they include what the chunks mean.
-        FileChannels.writeFully(channel, ByteBuffer.wrap(Json.BINARY.writeValueAsBytes(layout)));
+        writeBytes(ByteBuffer.wrap(Json.BINARY.writeValueAsBytes(layout)));
         try (Arena arena = Arena.ofConfined()) {
             DataFile file = DataFile.compute(name, ParquetFile.mapFile(path, arena));
+            int[] expectedChecksums = blockChecksums.stream()
+                    .mapToInt(checksum -> (int) checksum.getValue())
+                    .toArray();
+            if (!Arrays.equals(file.blockChecksums(), expectedChecksums)) {
+                throw new IOException("the content of " + path + " differs from the bytes that were written");
+            }
             return new FileIndex(file, null, layout, List.copyOf(statistics));
         }
     }
@@ -106,6 +116,19 @@ public final class SegmentWriter implements AutoCloseable {
     public void close() throws IOException {
         memory.close();
         channel.close();
+    }
+
+    private void writeBytes(ByteBuffer bytes) throws IOException {
+        int blockOffset = (int) (channel.position() % DataFile.BLOCK_SIZE);
+        for (int start = 0; start < bytes.limit(); blockOffset = 0) {
+            if (blockOffset == 0) {
+                blockChecksums.add(new CRC32C());
+            }
+            int length = Math.min(bytes.limit() - start, DataFile.BLOCK_SIZE - blockOffset);
+            blockChecksums.getLast().update(bytes.slice(start, length));
+            start += length;
+        }
+        FileChannels.writeFully(channel, bytes);
     }
 
     /** Cuts the sorted rows where the batches ended, so that input which is clustered by the first key keeps its splits. */
@@ -162,7 +185,7 @@ public final class SegmentWriter implements AutoCloseable {
                 Chunk chunk = ChunkEncoder.encode(vector, batch.rowCount(), chunkMemory);
                 DiskReserve.requireSpace(path, chunk.getBytes().size());
                 chunks.add(StoredChunk.describe(chunk, channel.position()));
-                FileChannels.writeFully(channel, chunk.getBytes().asByteBuffer());
+                writeBytes(chunk.getBytes().asByteBuffer());
             }
         }
         splits.add(new SegmentSplit(batch.rowCount(), List.copyOf(chunks)));

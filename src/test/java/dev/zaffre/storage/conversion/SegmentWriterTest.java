@@ -1,6 +1,7 @@
 package dev.zaffre.storage.conversion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
@@ -13,7 +14,9 @@ import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.RandomRows;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -32,6 +35,19 @@ final class SegmentWriterTest {
 
     @AutoClose
     private final OperatorHarness harness = new OperatorHarness(1000);
+
+    @Test
+    void fileThatIsReadBackWrongGetsNoChecksums(@TempDir Path outputDirectory) throws IOException {
+        Path path = outputDirectory.resolve("damaged");
+        try (OperatorHarness batches = new OperatorHarness(1);
+                SegmentWriter writer = new SegmentWriter(path, List.of(new Column("n", Type.BIGINT)), List.of())) {
+            writer.writeRows(batches.createBatch(List.of(Type.BIGINT), List.of(List.of(7L))));
+            Files.write(path, new byte[(int) Files.size(path)], StandardOpenOption.WRITE);
+
+            assertThatThrownBy(() -> writer.finishFile("damaged"))
+                    .hasMessageContaining("differs from the bytes that were written");
+        }
+    }
 
     @Test
     void aClusteringKeyOfAnyTypesSortsRowsStablyAndKeepsTheSplitSizes() throws IOException {
