@@ -48,11 +48,11 @@ final class HashReader implements AutoCloseable {
         budget = new ReplyBudget();
     }
 
-    /** Returns the reply for each key. */
-    CompletableFuture<List<HashReply>> readHashes(List<byte[]> keys) {
+    /** Returns the replies for a prefix of {@code keys}. It requests the values of at most {@code maxRowCount} of them. */
+    CompletableFuture<List<HashReply>> readHashes(List<byte[]> keys, int maxRowCount) {
         return fieldNames.isEmpty()
                 ? checkExistence(CommandType.HLEN, keys)
-                : sendPipeline(CommandType.HMGET, keys, fieldNames)
+                : sendPipeline(CommandType.HMGET, keys.subList(0, Math.min(keys.size(), maxRowCount)), fieldNames)
                         .thenCompose(replies -> resolveEmptyReplies(keys, replies));
     }
 
@@ -62,13 +62,17 @@ final class HashReader implements AutoCloseable {
         budget.close();
     }
 
+    /** If most {@code replies} are empty, the keys beyond them are tested too, so that absent keys need no further request. */
     private CompletableFuture<List<HashReply>> resolveEmptyReplies(List<byte[]> keys, List<HashReply> replies) {
-        int[] emptyIndexes = IntStream.range(0, keys.size())
-                .filter(index -> replies.get(index).getStatus() == LookupResult.ABSENT)
+        boolean isSparse =
+                2 * replies.stream().filter(HashReply::hasRequestedField).count() < replies.size();
+        int keyCount = isSparse ? keys.size() : replies.size();
+        int[] emptyIndexes = IntStream.range(0, keyCount)
+                .filter(index -> index >= replies.size() || replies.get(index).getStatus() == LookupResult.ABSENT)
                 .toArray();
         List<byte[]> emptyKeys = Arrays.stream(emptyIndexes).mapToObj(keys::get).toList();
         return checkExistence(CommandType.HKEYS, emptyKeys).thenApply(hashes -> {
-            List<HashReply> rows = new ArrayList<>(replies);
+            List<HashReply> rows = Arrays.asList(replies.toArray(new HashReply[keyCount]));
             for (int index = 0; index < emptyIndexes.length; index++) {
                 rows.set(emptyIndexes[index], hashes.get(index));
             }

@@ -59,6 +59,10 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
         return exists ? LookupResult.FOUND : LookupResult.ABSENT;
     }
 
+    boolean hasRequestedField() {
+        return hasRequestedField;
+    }
+
     byte @Nullable [] getValue(int index) {
         return isIncomplete ? null : values[index];
     }

@@ -20,10 +20,15 @@ final class PipelineSizes {
         return keyCounts.getOrDefault(projection, INITIAL_KEY_COUNT);
     }
 
+    /** Replies without values say nothing about the size of rows, so they are ignored. */
     void recordReplies(Projection projection, List<HashReply> replies) {
+        long rowCount = replies.stream().filter(HashReply::hasRequestedField).count();
+        if (rowCount == 0) {
+            return;
+        }
         long byteCount = replies.stream().mapToLong(HashReply::getByteCount).sum();
-        long fittingCount = ReplyBudget.REQUEST_BYTE_COUNT / 2L * replies.size() / Math.max(1, byteCount);
-        int maxCount = Math.max(getKeyCount(projection), GROWTH_FACTOR * replies.size());
+        long fittingCount = ReplyBudget.REQUEST_BYTE_COUNT / 2L * rowCount / Math.max(1, byteCount);
+        int maxCount = Math.max(getKeyCount(projection), GROWTH_FACTOR * (int) rowCount);
         keyCounts.put(projection, Math.clamp(fittingCount, 1, maxCount));
     }
 }

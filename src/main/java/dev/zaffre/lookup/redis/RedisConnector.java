@@ -64,7 +64,7 @@ final class RedisConnector implements AutoCloseable {
                 .sslOptions(sslOptions.build())
                 .build();
         if (configuration.cluster()) {
-            RedisClusterClient clusterClient = RedisClusterClient.create(configuration.endpoints().stream()
+            RedisClusterClient clusterClient = new EndpointClusterClient(configuration.endpoints().stream()
                     .map(endpoint ->
                             RedisURI.builder(endpoint).withTimeout(NODE_TIMEOUT).build())
                     .toList());

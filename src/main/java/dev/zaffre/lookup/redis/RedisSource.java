@@ -103,9 +103,7 @@ public final class RedisSource implements LookupSource {
         HashDecoder decoder = new HashDecoder(table, projection.columns(), keys, memory);
         CompletableFuture<Session> connection = connector.getConnection();
         CompletableFuture<HashReader> openedReader = new CompletableFuture<>();
-        List<byte[]> sentKeys = decoder.getRedisKeys().stream()
-                .limit(pipelineSizes.getKeyCount(projection))
-                .toList();
+        int maxRowCount = pipelineSizes.getKeyCount(projection);
         // A replica in a cluster redirects every read to its primary.
         boolean checksRole = !configuration.cluster() && !configuration.allowReplica();
         return connection
@@ -114,7 +112,8 @@ public final class RedisSource implements LookupSource {
                     openedReader.complete(reader);
                     CompletableFuture<List<HashReply>> replies = isProbe
                             ? probeTable(session, reader, table, request.freshNanos())
-                            : readCurrentHashes(session, reader, sentKeys, request.freshNanos());
+                            : readCurrentHashes(
+                                    session, reader, decoder.getRedisKeys(), maxRowCount, request.freshNanos());
                     discardIfSilent(connection, replies, System.nanoTime());
                     return replies;
                 })
@@ -147,8 +146,8 @@ public final class RedisSource implements LookupSource {
     }
 
     private static CompletableFuture<List<HashReply>> readCurrentHashes(
-            Session session, HashReader reader, List<byte[]> keys, long freshNanos) {
-        CompletableFuture<List<HashReply>> replies = reader.readHashes(keys);
+            Session session, HashReader reader, List<byte[]> keys, int maxRowCount, long freshNanos) {
+        CompletableFuture<List<HashReply>> replies = reader.readHashes(keys, maxRowCount);
         PrimaryCheck check = session.primaryCheck();
         return check == null
                 ? replies
@@ -164,7 +163,7 @@ public final class RedisSource implements LookupSource {
             Session session, HashReader reader, RedisTable table, long freshNanos) {
         CompletableFuture<List<HashReply>> replies = new KeySampler(session.connection(), table)
                 .findKey()
-                .thenCompose(keys -> readCurrentHashes(session, reader, keys, freshNanos));
+                .thenCompose(keys -> readCurrentHashes(session, reader, keys, 1, freshNanos));
         return (configuration.cluster()
                         ? replies.orTimeout(CLUSTER_PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                         : replies)

@@ -24,7 +24,7 @@ class HashReaderTest {
                         (_, _, _) -> nodeConnection.join());
 
         CompletableFuture<?> hashes = new HashReader(blockingConnection, List.of("name"), /* checksRole= */ false)
-                .readHashes(List.of("p:1".getBytes(UTF_8)));
+                .readHashes(List.of("p:1".getBytes(UTF_8)), 1);
 
         assertThat(hashes).isNotDone();
         nodeConnection.completeExceptionally(new IllegalStateException("Connection refused"));

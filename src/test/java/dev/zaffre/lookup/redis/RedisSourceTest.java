@@ -46,6 +46,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a worker's lookup joins against real servers. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -324,6 +325,51 @@ class RedisSourceTest {
             // A new connection may adopt the topology of either node.
             assertThat(e.getCode()).isEqualTo(ErrorCode.LOOKUP_FAILED);
         }
+    }
+
+    @Test
+    void aRemovedNodeDoesNotReplaceTheClusterInAnOutage() throws IOException {
+        startCluster(1);
+        RedisServer member = servers.getFirst();
+        RedisServer removed = startClusterNode();
+        String removedId = removed.runCommands("CLUSTER MYID").strip();
+        waitUntil(
+                "the node has joined", () -> member.runCommands("CLUSTER NODES").contains(removedId));
+        startService("\"cluster\": true, \"endpoints\": [\"" + member.getUri() + "\"]", Map.of("lookup.timeout", "1s"));
+        waitUntil("a lookup succeeds", this::canLookUp);
+
+        member.close();
+        removed.runCommands("CLUSTER RESET\nCLUSTER ADDSLOTSRANGE 0 " + (SLOT_COUNT - 1));
+        waitUntil(
+                "the other cluster serves",
+                () -> removed.runCommands("CLUSTER INFO").contains("cluster_state:ok"));
+
+        assertLookupFails(List.of(1L), "age", "lookup.timeout");
+    }
+
+    @Test
+    void absentKeysDoNotEnlargeThePipelinesOfWideRows() throws IOException {
+        assertWideRowsAreSentOnce(startServerAndService());
+    }
+
+    @Test
+    @ExpectedToFail("The size of a pipeline is estimated from earlier rows")
+    void narrowRowsDoNotEnlargeThePipelinesOfWideRows() throws IOException {
+        RedisServer server = startServerAndService();
+        server.runCommands("EVAL \"for id = 100, 999 do redis.call('HSET', 'p:' .. id, 'name', 'x') end\" 0");
+        assertWideRowsAreSentOnce(server);
+    }
+
+    /** A worker drops the replies beyond the budget of a request, and requests them again. */
+    private void assertWideRowsAreSentOnce(RedisServer server) {
+        server.runCommands(
+                "EVAL \"for id = 0, 99 do redis.call('HSET', 'p:' .. id, 'name', string.rep('x', 50000)) end\" 0");
+        joinProfiles(LongStream.range(100, 1000).boxed().toList(), "name");
+        server.runCommands("CONFIG RESETSTAT");
+
+        assertThat(joinProfiles(LongStream.range(0, 100).boxed().toList(), "name"))
+                .hasSize(100);
+        assertThat(server.runCommands("INFO commandstats")).contains("cmdstat_hmget:calls=100,");
     }
 
     @Test
