@@ -11,3 +11,9 @@ lookup or an expression that can fail, it looks in the stored table with the fil
 **Cost.** The outer relation is evaluated once more for its NULL keys; not measured.
 
 **Test.** `RepeatedLookupTest.notInSearchesNoFurtherKeysUnlessASelectedKeyIsNull`.
+
+## A NULL that the query handles
+
+A later test found that `k IS NULL OR k NOT IN (lookup)` still searched: 320,100 commands for 101 rows. With the operands swapped, an empty table
+was `UNSUPPORTED`. The search decided a value that the `OR` ignores. `NullBranches` now removes it there, and after `CASE WHEN k IS NULL`,
+which leaves 100 commands. The test is `RepeatedLookupTest.notInSearchesNoKeysIfANullTestDecidesTheResult`.

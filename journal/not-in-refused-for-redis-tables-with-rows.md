@@ -20,3 +20,9 @@ Workers must be upgraded before coordinators.
 
 **Tests.** `RedisQueryTest.aComputedMatchingKeyDecidesNotInForNull` and `nullIsComparedWithoutAMatchingOuterKey`, and
 `RedisSourceTest.existenceProbeFindsTheOnlyRowOfACluster`.
+
+**Why the rest stays open.** Take two servers that differ in one hash of the table, whose key the query does not have. The right answers
+differ, but only a command that returns that key's name tells which server holds the row: `DBSIZE` does not tell whose keys it counts.
+An exact answer must therefore enumerate the server's keys, which is a scan. Always refusing would be deterministic, but would fail
+queries that work today. With 428 of 300,428 keys in the table, four of six runs were right and two were `UNSUPPORTED`.
+`RedisQueryTest.nullIsNotInAnEmptyTable` is expected to fail.

@@ -14,3 +14,17 @@ primaries have heard of it.
 majority of the primaries, also with `cluster-allow-reads-when-down`.
 
 **Test.** `RedisSourceTest.aReplacedPrimaryThatStillServesItsSlotsIsNotRead`.
+
+## Takeovers
+
+A review suspected that gap. With the cluster bus dropping the announcement of a takeover, a query returned the old value. Pausing the
+primaries did not show it in four runs.
+
+**Fix.** `PrimaryCheck` also asks each replica. One that lists itself as a primary replaces those that it omits, if its configuration epoch is
+higher; without that condition, an isolated former primary would veto its successor. Their keys fail with `LOOKUP_FAILED` until the cluster agrees.
+A takeover that no reachable node knows of cannot be detected.
+
+**Cost.** One more command to each replica. A point query's median was 27 ms instead of 18 ms, in one run each with six servers on three
+shared cores. A replica that falls silent delays one query by 1 s.
+
+**Test.** `RedisSourceTest.aPrimaryThatIsUnawareOfATakeoverIsNotRead`.

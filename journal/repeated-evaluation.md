@@ -29,3 +29,5 @@ must fit `broadcast.max_size`. Not measured.
 **Tests.** `ExpectedValueTest` (`referencesToAWithQueryHaveTheSameRows`, `subqueryThatThePlanRepeatsHasOneResult`,
 `secondReferenceKeepsTheOrderOfADerivedTable`) and `RepeatedLookupTest`. The first `DISTINCT ON` case passed without the fix, because its
 key read the unique column; the key had to come from a derived table.
+
+The memory limit of that cost is [gone](small-with-query-over-many-lookups.md#other-repeated-lookups).

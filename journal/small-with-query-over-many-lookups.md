@@ -13,3 +13,18 @@ rows into 4. It failed with `MEMORY_LIMIT_EXCEEDED`, although the previous relea
 **Cost.** Such a query is optimized two or three times; not measured. Other repeated lookups still store their looked-up rows.
 
 **Test.** `RepeatedLookupTest.aSmallWithQueryOverManyKeysIsEvaluatedOnce`.
+
+## Other repeated lookups
+
+Those that neither aggregate nor limit still failed once their rows exceeded `broadcast.max_size` or a worker's memory.
+
+**Cause.** A snapshot had the limits of a broadcast image, although it is only read in order, and the joins above it can be partitioned.
+
+**Fix.** The builder applies neither limit to a snapshot. One above an eighth of `worker.memory_limit` is read from its files.
+
+**Rejected.** Running again without snapshots: the copies could then disagree about a changing row.
+
+**Cost.** With 600,000 rows of 500 bytes and two workers of 128MB on three shared cores, a correlated inequality took 29 s. Without snapshots,
+an earlier release took 12 s. One worker writes a snapshot, and one task reads it for each copy.
+
+**Tests.** `RepeatedLookupTest.aLargeWithQueryOverManyKeysFinishes` and `ImageStoreTest.snapshotMayExceedTheMaximumSizeAndTheMemoryLimit`.
