@@ -10,7 +10,7 @@ its plan with partitioned joins. One fallback for both was rejected: it would pa
 
 **Cost.** Such a result may not resume after a worker's loss. A query that fits in no form may run four times instead of twice.
 
-**Still open, from the code.** There is no fallback once the client has rows of another branch of a union. One run of such a union completed.
-`ResultSequencesTest` has the expected failure.
+**In a union,** there was no fallback once the client had rows of another branch: one failed after 37,098 of 650,000 rows. Results now
+[resume in any order](resumption-depended-on-row-order.md), so a sort is added only below a limit, and never in a union.
 
-**Test.** `SmallWorkerMemoryTest.anUnorderedResultMayExceedTheSpillLimit`.
+**Tests.** `SmallWorkerMemoryTest.anUnorderedResultMayExceedTheSpillLimit`, `ResultSequencesTest.aUnionWithAStreamedBranchNeedsNoAddedSort`.

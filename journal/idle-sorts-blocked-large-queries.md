@@ -17,7 +17,9 @@ take the space back. All six clients get a page within 11 s, and later every row
 
 **Cost.** A suspended sort runs again. The spool takes up to 2 MB beyond its limit for one that is being suspended.
 
-**Still open.** Results without a visible sort key, with very long ties or with values that depend on row order still hold their space. A drain still waits
-for a suspended query, which pins the earlier placement; releasing that pin was not tried.
+**Second fix.** Boundaries did not cover aggregations, unselected keys, long ties or `random()`. [Fingerprints](resumption-depended-on-row-order.md) replaced
+them. Of five sorts by an unselected key, one had a page after 30 s before, and all five have one within 21 s now.
 
-**Tests.** `SpoolTargetTest.anIdleSortIsSuspendedWhereItsKeyChanges`. `SortBoundariesTest` and `IdleSortTest` have the expected failures.
+**Still open.** Sorts and aggregations over lookups or floating-point sums hold their space: [no other copy of their rows can be made](spills-failed-admitted-queries.md).
+
+**Tests.** `SpoolTargetTest.anIdleSortIsSuspendedAndResumesWithOtherTies`. `SortBoundariesTest` has the expected failure.

@@ -17,4 +17,10 @@ emits: the sort below a `max()` delivers nothing, and would keep its space from 
 **Cost.** Two optional fields in the start message. A limit can be exceeded until the aborted queries have ended. Speed was not measured.
 If unrepeatable results alone fill a limit, one of them is still restarted and may fail.
 
+**What remains.** Most results are now [repeatable](resumption-depended-on-row-order.md), and a restart costs them only time. The others are mainly sorts,
+aggregations and windows over lookups or floating-point sums. If two of them have delivered rows, and each needs more of a full limit, a worker can
+only exceed the limit, let both wait forever, or restart one. Each breaks a promise. Admission cannot exclude that state, because the need depends on rows
+that have not been read; it would have to admit one such query at a time, where the workload has up to 20 exports with lookups.
+This is an argument, and no attempt was built. `SpillSpaceTest` has the expected failure.
+
 **Tests.** `SpillSpaceTest`, `MemoryArbiterTest.aQueryThatIsNotRestartableTakesTheMemoryOfAnother`.

@@ -9,6 +9,10 @@ then stopped near row 600,000 of 900,000 until the others were deleted.
 
 **Cost.** Those queries wait for idle sorts, as in the previous release.
 
-**Still open.** They can take the space while a sort is suspended for a third query. `SpillSpaceTest` has the expected failure; a fix was not tried.
+Sorts with `random()` over a scan, like those of this case, are now [repeatable](resumption-depended-on-row-order.md), so an older sort preempts them.
+
+**Still open.** A sort over lookups or floating-point sums can take the space while another is suspended for a third query. The suspended one then waits, and
+does not fail. If only one of the two fits, one must wait for the other's idle client or be dropped: keeping the space free for the suspended sort only
+moves the wait to the other admitted query, so I did not build that. `SpillSpaceTest` has the expected failure.
 
 **Test.** `SpoolTargetTest.anIdleSortIsSuspendedOnlyForQueriesThatReleaseTheirWorkers`.

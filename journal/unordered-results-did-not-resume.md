@@ -16,7 +16,7 @@ shuffle of two hops hashes twice, and a join's rows have no order within a parti
 
 The cost is one more sort for those windows, joins and subqueries, a later first page, and a merge on the coordinator.
 A window export took [2.5 times as long](cost-of-the-fixes.md); the joins and subqueries were not measured.
-Results estimated at up to 10,000 or over 100 million rows are not sorted. A filter or a second limit above an unordered limit, an
-expression above its `OFFSET`, and a limit on a union that is itself a branch of a union may still fail with the explicit error.
+Results estimated at up to 10,000 or over 100 million rows were not sorted, and steps above an unordered limit still failed.
+[Fingerprints and pinned limits](resumption-depended-on-row-order.md) have since replaced most of these sorts.
 
 `RecoveryTest.aPartlyDeliveredUnorderedResultResumes` shows the fix, and `SpoolTargetTest` that a changed subquery still fails a limit.
