@@ -4,6 +4,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import dev.zaffre.lookup.RefusedLookupException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -211,7 +212,9 @@ final class RetryPolicy {
 
     /** Like {@link #getBackoff}, for an image. A long {@code waitTime} may consist of failed builds, so it ends no outage. */
     Duration getImageBackoff(ZaffreException failure, Duration waitTime) {
-        return getBackoff(failure, null, Collections.min(List.of(waitTime, HEALTHY_RUN_TIME)));
+        // Under overload, a builder may be suspected by the time that its build has a permit. That wait was no outage.
+        Duration maxOutageTime = failure instanceof RequiredWorkerLostException ? Duration.ZERO : HEALTHY_RUN_TIME;
+        return getBackoff(failure, null, Collections.min(List.of(waitTime, maxOutageTime)));
     }
 
     /** A worker that fails although it is avoided has work that no other can do. */

@@ -7,6 +7,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
@@ -164,6 +165,16 @@ class RetryPolicyTest {
 
         assertThatThrownBy(() -> policy.getImageBackoff(failure, Duration.ofSeconds(18)))
                 .isSameAs(failure);
+    }
+
+    @Test
+    void buildersThatAreSuspectedWhileTheirBuildsWaitFailOnlyAStageThatCannotRun() {
+        for (int build = 0; build < 10; build++) {
+            policy.getImageBackoff(new RequiredWorkerLostException("worker-0"), Duration.ofSeconds(10));
+        }
+        waitedNanos += TimeUnit.SECONDS.toNanos(20);
+
+        assertThatThrownBy(() -> policy.checkOutage(() -> false)).hasMessageContaining("worker-0");
     }
 
     @Test
