@@ -47,11 +47,13 @@ record ScalarSubquery(Relation relation, Expression value) {
                             result);
         }
         if (!decorrelator.isCorrelated(query)) {
+            // A limit cannot be decorrelated from a query further out.
+            Relation firstRows = Decorrelator.findFreeIds(query).isEmpty() ? new Sort(query, List.of(), 0, 2) : query;
             return joinSingleRow(
                     columns,
                     field,
-                    aggregations -> decorrelator.joinGlobalAggregate(
-                            new Aggregate(new Sort(query, List.of(), 0, 2), List.of(), aggregations)));
+                    aggregations ->
+                            decorrelator.joinGlobalAggregate(new Aggregate(firstRows, List.of(), aggregations)));
         }
         if (parts.base() instanceof Sort sort
                 && sort.offset() == 0
