@@ -3,23 +3,16 @@ package dev.zaffre.coordinator.postgres;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.CharMatcher;
+import dev.zaffre.sql.parser.ArrayText;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a parameter that is an array of one dimension. */
 final class ArrayDecoder {
     private static final int MAX_VALUE_COUNT = 65_535;
-    private static final Pattern ELEMENT = Pattern.compile(
-            "\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<plain>[^\"\\\\{},]++))(?:,|}\\z)", Pattern.DOTALL);
-    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
-
-    private static final CharMatcher ASCII_WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
 
     private ArrayDecoder() {}
 
@@ -49,18 +42,11 @@ final class ArrayDecoder {
     }
 
     private static List<@Nullable ByteBuffer> splitText(String text) {
-        checkArgument(text.startsWith("{") && text.endsWith("}"));
         List<@Nullable ByteBuffer> elements = new ArrayList<>();
-        Matcher element = ELEMENT.matcher(text);
-        for (int offset = text.equals("{}") ? 2 : 1; offset < text.length(); offset = element.end()) {
-            checkArgument(element.region(offset, text.length()).lookingAt());
-            String plain = element.group("plain");
-            String value = plain == null
-                    ? ESCAPE.matcher(element.group("quoted")).replaceAll("$1")
-                    : ASCII_WHITESPACE.trimFrom(plain);
-            elements.add(plain != null && value.equalsIgnoreCase("null") ? null : UTF_8.encode(value));
+        ArrayText.readElements(text, element -> {
+            elements.add(element == null ? null : UTF_8.encode(element));
             checkValueCount(elements.size());
-        }
+        });
         return elements;
     }
 

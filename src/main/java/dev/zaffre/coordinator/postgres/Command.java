@@ -41,6 +41,9 @@ sealed interface Command {
 
     record DiscardAll() implements Command {}
 
+    /** Has no effect, because a session cannot listen to a channel. */
+    record Unlisten() implements Command {}
+
     record EmptyCommand() implements Command {}
 
     /** Transaction control. */

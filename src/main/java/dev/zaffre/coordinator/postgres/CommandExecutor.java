@@ -12,6 +12,7 @@ import dev.zaffre.coordinator.postgres.Command.Fetch;
 import dev.zaffre.coordinator.postgres.Command.ResetParameter;
 import dev.zaffre.coordinator.postgres.Command.Select;
 import dev.zaffre.coordinator.postgres.Command.SetParameter;
+import dev.zaffre.coordinator.postgres.Command.Unlisten;
 import dev.zaffre.coordinator.postgres.MessageWriter.Signal;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +97,7 @@ final class CommandExecutor {
                 parameters.resetValues();
                 writer.writeCommandComplete("DISCARD ALL");
             }
+            case Unlisten _ -> writer.writeCommandComplete("UNLISTEN");
             case Control control -> writer.writeCommandComplete(transaction.executeControl(control));
             case EmptyCommand _ -> writer.writeSignal(Signal.EMPTY_QUERY);
         }

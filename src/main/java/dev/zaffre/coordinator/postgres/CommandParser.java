@@ -11,6 +11,7 @@ import dev.zaffre.coordinator.postgres.Command.Fetch;
 import dev.zaffre.coordinator.postgres.Command.ResetParameter;
 import dev.zaffre.coordinator.postgres.Command.Select;
 import dev.zaffre.coordinator.postgres.Command.SetParameter;
+import dev.zaffre.coordinator.postgres.Command.Unlisten;
 import dev.zaffre.sql.parser.Lexer;
 import dev.zaffre.sql.parser.Token;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ final class CommandParser {
                 "move",
                 "close",
                 "copy",
+                "unlisten",
                 "show")) {
             return createSelect(sql, reader.readRemainder());
         }
@@ -90,6 +92,12 @@ final class CommandParser {
             case "declare" -> parseDeclare();
             case "fetch", "move" -> parseFetch(keyword.equals("move"));
             case "close" -> new CloseCursor(readNameUnlessAll());
+            case "unlisten" -> {
+                if (!reader.acceptSequence("*")) {
+                    reader.readName();
+                }
+                yield new Unlisten();
+            }
             case "copy" -> parseCopy();
             default -> parseControl(keyword);
         };

@@ -7,6 +7,7 @@ import dev.zaffre.common.ZaffreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Replaces PostgreSQL's alternative spellings with the standard ones that Calcite's grammar has. */
 final class Desugarer {
@@ -80,9 +81,9 @@ final class Desugarer {
             rewriteSeries(index);
         } else if (matches(index, List.of("group", "by", "all")) && endsClause(index + 3)) {
             replace(index + 2, 1, "\"" + Operation.GROUP_BY_ALL + "\"()");
-        } else if (matches(index, List.of("=", "any", "(", "array", "["))) {
+        } else if (matches(index, List.of("=", "any", "("))) {
             rewriteArrayComparison(index, "in (");
-        } else if (token.isAnyOf("<>", "!=") && matches(index + 1, List.of("all", "(", "array", "["))) {
+        } else if (token.isAnyOf("<>", "!=") && matches(index + 1, List.of("all", "("))) {
             rewriteArrayComparison(index, "not in (");
         } else if (token.isAnyOf("isnull", "notnull") && endsOperand(index - 1)) {
             replace(index, 1, token.is("isnull") ? "is null" : "is not null");
@@ -125,15 +126,23 @@ final class Desugarer {
         }
     }
 
-    /** Rewrites {@code = ANY (ARRAY[a, b])} as {@code IN (a, b)}. */
+    /** Rewrites {@code = ANY (ARRAY[a, b])} and the other {@link ConstantArrays} as {@code IN (a, b)}. */
     private void rewriteArrayComparison(int index, String replacement) {
-        int bracketIndex = findPartner(index + 2, 1) - 1;
-        if (get(bracketIndex).is("]")) {
+        int endIndex = findPartner(index + 2, 1);
+        ConstantArrays.findElements(tokens.subList(index + 3, endIndex)).ifPresent(elements -> {
+            List<Token> members = elements.stream()
+                    .flatMap(element -> Stream.concat(
+                            Stream.of(
+                                    new Token(Token.Kind.SYMBOL, ",", get(index).position())),
+                            element.stream()))
+                    .skip(1)
+                    .toList();
+            tokens.subList(index + 3, endIndex).clear();
+            tokens.addAll(index + 3, members);
             // IN would take a sole scalar subquery for the list itself.
-            boolean isParenthesized = get(index + 5).is("(") && findPartner(index + 5, 1) == bracketIndex - 1;
-            replace(bracketIndex, 1, "");
-            replace(index, 5, isParenthesized ? replacement + "coalesce" : replacement);
-        }
+            boolean isParenthesized = get(index + 3).is("(") && findPartner(index + 3, 1) == index + 2 + members.size();
+            replace(index, 3, isParenthesized ? replacement + "coalesce" : replacement);
+        });
     }
 
     /** Rewrites {@code (a JOIN b) alias} as a derived table. */

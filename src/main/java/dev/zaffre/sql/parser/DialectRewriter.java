@@ -167,7 +167,9 @@ final class DialectRewriter {
                 boolean isArray = peek(-2).is("in")
                         && peek(-2).position().offset() == token.position().offset();
                 emit(isArray ? RewrittenSql.ARRAY_START : "(", token);
-                if (peek(-2).is("in") && !isSeparatedByIn) {
+                if (isArray && peek(0).is(")")) {
+                    emitList(List.of());
+                } else if (peek(-2).is("in") && !isSeparatedByIn) {
                     rewriteLiteralList();
                 }
             }
@@ -211,8 +213,12 @@ final class DialectRewriter {
         for (int distance = 0; distance <= lastDistance; distance += 2) {
             members.add(Literals.read(peek(distance)));
         }
-        emit("'" + lists.inverse().computeIfAbsent(members, _ -> lines.size() + 1) + "'", peek(0));
+        emitList(members);
         index += lastDistance + 1;
+    }
+
+    private void emitList(List<Literal> members) {
+        emit("'" + lists.inverse().computeIfAbsent(members, _ -> lines.size() + 1) + "'", peek(0));
     }
 
     private void rewriteWord(Token word) {

@@ -1,0 +1,34 @@
+package dev.zaffre.sql.parser;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses PostgreSQL's text of an array of one dimension. */
+public final class ArrayText {
+    private static final Pattern ELEMENT = Pattern.compile(
+            "\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<plain>[^\"\\\\{},]++))(?:,|}\\z)", Pattern.DOTALL);
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
+
+    private static final CharMatcher ASCII_WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
+
+    private ArrayText() {}
+
+    /** Passes each element to {@code consumer}, or throws IllegalArgumentException. */
+    public static void readElements(String text, Consumer<@Nullable String> consumer) {
+        checkArgument(text.startsWith("{") && text.endsWith("}"));
+        Matcher element = ELEMENT.matcher(text);
+        for (int offset = text.equals("{}") ? 2 : 1; offset < text.length(); offset = element.end()) {
+            checkArgument(element.region(offset, text.length()).lookingAt());
+            String plain = element.group("plain");
+            String value = plain == null
+                    ? ESCAPE.matcher(element.group("quoted")).replaceAll("$1")
+                    : ASCII_WHITESPACE.trimFrom(plain);
+            consumer.accept(plain != null && value.equalsIgnoreCase("null") ? null : value);
+        }
+    }
+}
