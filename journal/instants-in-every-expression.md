@@ -18,12 +18,10 @@ SQL type was rejected, because types are part of the protocol between nodes.
 
 A literal needed no change: its offset always applies, as documented.
 
-**Open.** In `coalesce(ended_at, now()) > ?`, PostgreSQL converts the column from the JVM's zone, but sessions here are in UTC. Always
-applying the offset would shift the column's rows, which earlier releases got right. It therefore applies only if the value would
-otherwise be on the wrong side of the clock, which gives PostgreSQL's result for one of the two sessions. With `now() + INTERVAL '1 day'` as
-the default, a value within its offset of that default still compares wrongly. An exact result needs sessions with time zones.
+**Replaced.** In `coalesce(ended_at, now()) > ?`, this fix applied the offset only if the value would otherwise be on the wrong side of the
+clock. That was [unsound](clock-as-default-of-column.md).
 
 **Cost.** One map entry for each bound expression; not measured. Such parameters are now described as `timestamptz`, as in PostgreSQL.
 
 **Tests.** `ParameterDifferentialTest.anInstantStaysOneInEveryExpressionAndRelation`, `anOffsetAppliesBesideAnAggregatedInstant` and
-`anOffsetAppliesBesideTheClockAsTheDefaultOfAColumn`. `anOffsetAppliesBesideAShiftedClockAsTheDefaultOfAColumn` is expected to fail.
+`anOffsetAppliesBesideTheClockAsTheDefaultOfAColumn`.

@@ -1,6 +1,6 @@
 package dev.zaffre.columnar;
 
-/** A SQL type. Every type is nullable. {@code precision} and {@code scale} are 0 except for DECIMAL and {@link #UUID}. */
+/** A SQL type. Every type is nullable. {@code precision} and {@code scale} are 0 except for DECIMAL and the variants below. */
 public record Type(Kind kind, int precision, int scale) {
     public static final int MAX_PRECISION = 38;
     /** The largest precision whose unscaled values use {@link Layout#LONG}. */
@@ -20,6 +20,9 @@ public record Type(Kind kind, int precision, int scale) {
 
     /** A VARBINARY of 16 bytes that differs from others only in its casts to and from text. */
     public static final Type UUID = new Type(Kind.VARBINARY, 16, 0);
+
+    /** Marks a parameter or a result column as an instant in UTC. Expressions have the type TIMESTAMP instead. */
+    public static final Type TIMESTAMPTZ = new Type(Kind.TIMESTAMP, 1, 0);
 
     /** The type families. */
     public enum Kind {

@@ -1,6 +1,8 @@
 package dev.zaffre.plan;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,21 @@ public record QueryPlan(
     public QueryPlan withParts(List<ImageSpec> newImages, List<Fragment> newFragments) {
         return new QueryPlan(
                 columns, newImages, newFragments, ordered, estimatedRowCount, estimatedRowSize, analyzedPlan);
+    }
+
+    /** Returns this plan with the type TIMESTAMPTZ for the result columns at {@code indexes}. */
+    public QueryPlan markInstants(List<Integer> indexes) {
+        List<Column> markedColumns = new ArrayList<>(columns);
+        indexes.forEach(
+                index -> markedColumns.set(index, new Column(columns.get(index).name(), Type.TIMESTAMPTZ)));
+        return new QueryPlan(
+                List.copyOf(markedColumns),
+                images,
+                fragments,
+                ordered,
+                estimatedRowCount,
+                estimatedRowSize,
+                analyzedPlan);
     }
 
     public Fragment getRoot() {

@@ -97,7 +97,11 @@ public final class QueryPlanner {
             return cached;
         }
         List<Token> tokens = Lexer.tokenize(statement.text());
-        return planStatement(tokens, Parameters.bindValues(tokens, statement.parameters()), generation, statement);
+        return planStatement(
+                tokens,
+                Parameters.bindValues(tokens, statement.parameters(), statement.offsets()),
+                generation,
+                statement);
     }
 
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
@@ -127,7 +131,7 @@ public final class QueryPlanner {
         List<Token> tokens = Lexer.tokenize(statement.text());
         Parameters parameters = statement.parameters().isEmpty()
                 ? Parameters.bindNulls(tokens)
-                : Parameters.bindValues(tokens, statement.parameters());
+                : Parameters.bindValues(tokens, statement.parameters(), statement.offsets());
         ParameterContexts contexts = new ParameterContexts();
         QueryPlan plan = parameters.isEmpty()
                 ? plan(statement)
@@ -192,7 +196,8 @@ public final class QueryPlanner {
                 : RelationBinder.bind(parsed, columns, uniqueKeys, estimator);
         Relation optimized = Optimizer.optimize(query, columns, estimator, uniqueKeys);
         QueryPlan plan = new Fragmenter(columns, estimator, uniqueKeys, fragmenterOptions)
-                .createPlan(optimized, query.outputs(), query.names());
+                .createPlan(optimized, query.outputs(), query.names())
+                .markInstants(query.instantIndexes());
         if (cacheKey != null && !query.isVolatile()) {
             generation.cache().put(cacheKey, plan, recorded);
         }

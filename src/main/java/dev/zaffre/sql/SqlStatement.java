@@ -5,6 +5,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.sql.parser.ClientOffsets;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -15,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A SQL text and the values of its parameters. Like literals, a string and NULL take the type of their context. */
-public record SqlStatement(String text, List<Literal> parameters) {
+public record SqlStatement(String text, List<Literal> parameters, ClientOffsets offsets) {
     /** Up to this year, the microseconds since 1970 fit a long. */
     private static final int MAX_YEAR = 290_000;
 
@@ -23,6 +24,14 @@ public record SqlStatement(String text, List<Literal> parameters) {
 
     public SqlStatement(String text) {
         this(text, List.of());
+    }
+
+    public SqlStatement(String text, List<Literal> parameters) {
+        this(text, parameters, ClientOffsets.NONE);
+    }
+
+    public SqlStatement withOffsets(ClientOffsets newOffsets) {
+        return new SqlStatement(text, parameters, newOffsets);
     }
 
     /** Binds booleans, numbers, strings, byte arrays, LocalDates, LocalDateTimes and Literals, or throws INVALID_VALUE. */
@@ -50,7 +59,7 @@ public record SqlStatement(String text, List<Literal> parameters) {
                         .sum();
     }
 
-    private static Literal toLiteral(@Nullable Object value) {
+    public static Literal toLiteral(@Nullable Object value) {
         return switch (value) {
             case null -> new Literal(Type.VARCHAR, null);
             case Literal literal -> literal;

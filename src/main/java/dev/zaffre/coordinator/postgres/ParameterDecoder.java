@@ -105,7 +105,8 @@ final class ParameterDecoder {
                         : text.getBytes(UTF_8);
             }
             case DATE, TIMESTAMP, TIMESTAMPTZ -> parseDateTime(type, text);
-            case NAME, TEXT, BPCHAR, VARCHAR, OID, UUID -> text;
+            case UUID -> Uuids.normalizeText(text);
+            case NAME, TEXT, BPCHAR, VARCHAR, OID -> text;
         };
     }
 

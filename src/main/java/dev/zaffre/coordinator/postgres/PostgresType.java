@@ -64,7 +64,7 @@ enum PostgresType {
             case VARCHAR -> TEXT;
             case VARBINARY -> BYTEA;
             case DATE -> DATE;
-            case TIMESTAMP -> TIMESTAMP;
+            case TIMESTAMP -> type.equals(Type.TIMESTAMPTZ) ? TIMESTAMPTZ : TIMESTAMP;
         };
     }
 

@@ -1,19 +1,27 @@
 package dev.zaffre.coordinator.postgres;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.postgres.Command.Select;
 import dev.zaffre.coordinator.postgres.Placeholders.Placeholder;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
+import dev.zaffre.sql.parser.ParameterContexts.ContextType;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +38,9 @@ final class PreparedStatement {
     /** The inferred parameters of pgjdbc that are used as local times, whatever their types. */
     private final BitSet localTimeIndexes = new BitSet();
 
+    /** Those of {@link #localTimeIndexes} that also meet an instant, and so need their offsets too. */
     private final BitSet besideClockIndexes = new BitSet();
+
     private final long byteCount;
     /** The tables from which types were inferred. The catalog returns the same list until a table changes. */
     private WeakReference<List<TableSchema>> inferredTables = new WeakReference<>(null);
@@ -66,8 +76,11 @@ final class PreparedStatement {
         List<Column> columns = inferTypes(IntStream.range(0, parameterOids.size()), createNulls(), runner)
                 .columns();
         areParametersDescribed = true;
-        // A smallint value is planned as an integer, which can widen a column.
-        return inferredIndexes.stream().anyMatch(index -> parameterOids.get(index) == PostgresType.INT2.getOid())
+        // A smallint value is planned as an integer, which can widen a column, and a timestamptz can make one an
+        // instant.
+        return inferredIndexes.stream()
+                        .anyMatch(index -> parameterOids.get(index) == PostgresType.INT2.getOid()
+                                || parameterOids.get(index) == PostgresType.TIMESTAMPTZ.getOid())
                 ? runner.describeQuery(this, createNulls()).columns()
                 : columns;
     }
@@ -109,11 +122,34 @@ final class PreparedStatement {
         List<@Nullable Object> values = decodeValues(texts, Formats.TEXT, runner);
         for (int index = 0; index < values.size(); index++) {
             int oid = parameterOids.get(index);
-            if (oid == PostgresType.DATE.getOid() || oid == PostgresType.TIMESTAMP.getOid()) {
+            if (!besideClockIndexes.get(index)
+                    && (oid == PostgresType.DATE.getOid() || oid == PostgresType.TIMESTAMP.getOid())) {
                 values.set(index, removeOffset(index, texts.get(index)));
             }
         }
         return values;
+    }
+
+    /** Gives the NULLs and instants among {@code values} their types, and moves the offsets of local times to the result. */
+    Map<Integer, ZoneOffset> convertValues(List<@Nullable Object> values) {
+        Map<Integer, ZoneOffset> offsetsByIndex = new HashMap<>();
+        besideClockIndexes.stream().forEach(index -> offsetsByIndex.put(index, ZoneOffset.UTC));
+        for (int index = 0; index < values.size(); index++) {
+            PostgresType type = PostgresType.findByOid(parameterOids.get(index)).orElse(PostgresType.TEXT);
+            Object value = values.get(index);
+            if (value instanceof OffsetDateTime time) {
+                offsetsByIndex.put(index, time.getOffset());
+                values.set(index, time.toLocalDateTime());
+            } else if (type == PostgresType.TIMESTAMPTZ && !besideClockIndexes.get(index)) {
+                values.set(
+                        index,
+                        new Literal(
+                                Type.TIMESTAMPTZ, SqlStatement.toLiteral(value).text()));
+            } else if (value == null) {
+                values.set(index, new Literal(type.getParameterType(), null));
+            }
+        }
+        return offsetsByIndex;
     }
 
     /** With parameters, a column's scale can depend on their values, and pgjdbc rounds to a scale that it was told. */
@@ -158,12 +194,15 @@ final class PreparedStatement {
         }
         StatementDescription description = runner.describeQuery(this, values);
         for (int index : untypedIndexes) {
-            parameterOids.set(index, getOid(index, PostgresType.from(description.getContextType(index))));
+            ContextType context = description.getContextType(index);
+            parameterOids.set(index, getOid(index, PostgresType.from(context)));
             inferredIndexes.set(index);
-            besideClockIndexes.set(index, description.getContextType(index).isBesideClock());
-            localTimeIndexes.set(
+            localTimeIndexes.set(index, runner.isJdbcClient() && context.isLocalTime());
+            besideClockIndexes.set(
                     index,
-                    runner.isJdbcClient() && description.getContextType(index).isLocalTime());
+                    localTimeIndexes.get(index)
+                            && context.type().equals(Type.TIMESTAMP)
+                            && (context.isBesideClock() || context.isZoned()));
         }
         return description;
     }
@@ -172,6 +211,7 @@ final class PreparedStatement {
         inferredIndexes.stream().forEach(index -> parameterOids.set(index, UNSPECIFIED_OID));
         inferredIndexes.clear();
         localTimeIndexes.clear();
+        besideClockIndexes.clear();
         areParametersDescribed = false;
     }
 
@@ -187,13 +227,9 @@ final class PreparedStatement {
                 ? getOid(index, PostgresType.TEXT)
                 : parameterOids.get(index);
         if (!arrayIndexes.get(index)) {
-            boolean ignoresOffset =
-                    localTimeIndexes.get(index) && !formats.isBinary(index) && !needsOffsetBesideClock(index, bytes);
-            return ParameterDecoder.decodeValue(
-                    index,
-                    oid,
-                    formats.isBinary(index),
-                    ignoresOffset ? StandardCharsets.UTF_8.encode(removeOffset(index, bytes)) : bytes);
+            return localTimeIndexes.get(index) && !formats.isBinary(index)
+                    ? decodeLocalTime(index, oid, bytes)
+                    : ParameterDecoder.decodeValue(index, oid, formats.isBinary(index), bytes);
         }
         PostgresType elementType = PostgresType.findByArrayOid(oid)
                 .orElseThrow(() -> SqlState.FEATURE_NOT_SUPPORTED.createError(
@@ -202,17 +238,16 @@ final class PreparedStatement {
         return ArrayDecoder.decodeArray(index, elementType, formats.isBinary(index), bytes);
     }
 
-    /** Returns whether the value would be on the wrong side of the clock without its offset. */
-    private boolean needsOffsetBesideClock(int index, ByteBuffer text) {
-        if (!besideClockIndexes.get(index)) {
-            return false;
-        }
-        LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC);
-        return ParameterDecoder.decodeValue(index, PostgresType.TIMESTAMPTZ.getOid(), false, text)
-                        instanceof LocalDateTime instant
-                && ParameterDecoder.decodeValue(index, PostgresType.TIMESTAMP.getOid(), false, text)
-                        instanceof LocalDateTime localTime
-                && instant.isAfter(now) != localTime.isAfter(now);
+    /** Returns an OffsetDateTime for a finite time beside the clock. */
+    private Object decodeLocalTime(int index, int oid, ByteBuffer text) {
+        Object value = ParameterDecoder.decodeValue(
+                index, oid, false, StandardCharsets.UTF_8.encode(removeOffset(index, text)));
+        return besideClockIndexes.get(index)
+                        && value instanceof LocalDateTime localTime
+                        && ParameterDecoder.decodeValue(index, PostgresType.TIMESTAMPTZ.getOid(), false, text)
+                                instanceof LocalDateTime instant
+                ? localTime.atOffset(ZoneOffset.ofTotalSeconds((int) ChronoUnit.SECONDS.between(instant, localTime)))
+                : value;
     }
 
     private static String removeOffset(int index, ByteBuffer text) {

@@ -6,10 +6,10 @@ import dev.zaffre.coordinator.postgres.Placeholders.Placeholder;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryRegistry;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
+import dev.zaffre.sql.parser.ClientOffsets;
 import dev.zaffre.sql.parser.Lexer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -79,23 +79,18 @@ final class QueryRunner {
         Select query = statement.getCommand().findQuery().orElseThrow();
         List<@Nullable Object> values = new ArrayList<>(boundValues);
         String sql = Placeholders.expandPlaceholders(query, statement.getParameterOids(), values);
-        for (int index = 0; index < boundValues.size(); index++) {
-            if (boundValues.get(index) == null) {
-                PostgresType type = PostgresType.findByOid(
-                                statement.getParameterOids().get(index))
-                        .orElse(PostgresType.TEXT);
-                values.set(index, new Literal(type.getParameterType(), null));
-            }
-        }
+        ClientOffsets offsets =
+                new ClientOffsets(isJdbcClient(), statement.convertValues(values.subList(0, boundValues.size())));
         if (!query.usesCatalog() && query.placeholders().stream().noneMatch(Placeholder::isArray)) {
-            return bindValues(sql, query.placeholders(), values);
+            return bindValues(sql, query.placeholders(), values).withOffsets(offsets);
         }
         SessionParameters.Snapshot session = parameters.createSnapshot();
         return runPlanning(sql, () -> {
             String rewritten = query.usesCatalog()
                     ? new CatalogRewriter(new SystemCatalog(catalog.listTables(), session, values)).rewriteQuery(sql)
                     : sql;
-            return bindValues(rewritten, Placeholders.findPlaceholders(Lexer.tokenize(rewritten)), values);
+            return bindValues(rewritten, Placeholders.findPlaceholders(Lexer.tokenize(rewritten)), values)
+                    .withOffsets(offsets);
         });
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.coordinator.http.ScalarWriter;
 import dev.zaffre.memory.NativeMemory;
@@ -18,6 +19,7 @@ import java.util.Locale;
 final class TextFormat {
     private static final long FIRST_ISO_DAY = LocalDate.of(1, 1, 1).toEpochDay();
     private static final long LAST_ISO_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+    private static final String UTC_OFFSET = "+00";
     private static final int DATE_LENGTH = "2000-01-01".length();
     private static final int TIMESTAMP_LENGTH = "2000-01-01 00:00:00".length();
     /** The decimal exponents from which numbers are in scientific notation. */
@@ -65,17 +67,21 @@ final class TextFormat {
         if (BinaryFormat.isInfiniteTimestamp(micros)) {
             return writeText(formatInfinity(micros), address);
         }
+        boolean isInstant = column.type().equals(Type.TIMESTAMPTZ);
         if (!hasIsoYear(Math.floorDiv(micros, BinaryFormat.MICROS_PER_DAY))) {
             LocalDateTime time = JavaValues.toDateTime(micros);
             return writeText(
-                    formatWithEra(time.toLocalDate(), " " + DateTimeFormatter.ISO_LOCAL_TIME.format(time)), address);
+                    formatWithEra(
+                            time.toLocalDate(),
+                            " " + DateTimeFormatter.ISO_LOCAL_TIME.format(time) + (isInstant ? UTC_OFFSET : "")),
+                    address);
         }
         long endAddress = scalars.writeValue(column, row, address);
         BinaryFormat.writeByte(' ', address + DATE_LENGTH);
         while (endAddress > address + TIMESTAMP_LENGTH && NativeMemory.getByte(endAddress - 1) == '0') {
             endAddress--;
         }
-        return endAddress;
+        return isInstant ? writeText(UTC_OFFSET, endAddress) : endAddress;
     }
 
     private static boolean hasIsoYear(long epochDay) {

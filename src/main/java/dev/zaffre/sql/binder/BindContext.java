@@ -21,6 +21,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +41,8 @@ final class BindContext {
     final ExtractedFields extractedFields = new ExtractedFields();
     final Map<Expression, Set<Origin>> originsByColumn = new HashMap<>();
     final Map<Integer, Set<Origin>> originsByParameterIndex = new HashMap<>();
+    /** The times that {@link LocalComparison} has found to be computed from the clock. */
+    final Set<Expression> clockValues = new LinkedHashSet<>();
     /** Whether a rounded quotient reaches the factor of an interval. */
     boolean hasQuotientFactor;
     /** The outer value of each dynamic parameter of a subquery. */
@@ -82,6 +85,13 @@ final class BindContext {
                 column,
                 originsByColumn.getOrDefault(
                         column, Types.isTemporal(column.type()) ? Set.of(Origin.LOCAL_TIME) : Set.of()));
+    }
+
+    /** A client that binds a local time beside a column with the clock as its default must also read one. */
+    boolean isReadAsInstant(ColumnReference output) {
+        TrackedValue value = trackColumn(output);
+        return value.isInstant()
+                && !(value.isLocalTime() && source.parameters().getOffsets().usesLocalZone());
     }
 
     /** Returns a context in which to bind {@code replacement} instead of the query, with other types. */

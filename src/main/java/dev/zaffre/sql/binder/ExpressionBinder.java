@@ -26,6 +26,7 @@ import dev.zaffre.sql.parser.ParameterType;
 import dev.zaffre.sql.parser.TypeName;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,6 +70,8 @@ final class ExpressionBinder {
     private final ValueOrigins origins;
     /** True for the rows that reach the branch of CASE or COALESCE that is being bound, if it has a subquery. */
     private Expression branchCondition = TRUE;
+    /** The comparison that the value of the node being bound reaches, if it converts instants. */
+    private @Nullable LocalComparison localComparison;
 
     /** Creates a binder for expressions over {@code fields}, which come from {@code inputs}. */
     ExpressionBinder(BindContext context, List<ColumnReference> fields, List<Relation> inputs) {
@@ -118,6 +121,31 @@ final class ExpressionBinder {
     }
 
     Expression bind(RexNode node) {
+        LocalComparison enclosingComparison = localComparison;
+        if (enclosingComparison != null && LocalComparison.forwardsOperands(node)) {
+            return bindNode(node);
+        }
+        LocalComparison comparison =
+                findOperation(node) instanceof Operation.Named named && comparesOperands(named.name())
+                        ? LocalComparison.findComparison(context, getOperands(node))
+                        : null;
+        localComparison = comparison;
+        Expression value = bindNode(node);
+        localComparison = enclosingComparison;
+        if (comparison != null) {
+            return comparison.rejectAmbiguity(value);
+        }
+        LocalComparison.recordClockValues(context, trackNode(node));
+        return enclosingComparison == null ? value : enclosingComparison.convertOperand(trackNode(node));
+    }
+
+    private static boolean comparesOperands(String name) {
+        return ParameterTypes.isComparison(name)
+                || name.endsWith("in array")
+                || QUANTIFIED_COMPARISON.matcher(name).matches();
+    }
+
+    private Expression bindNode(RexNode node) {
         PlanningBudget.chargeNode(0);
         Expression value = switch (node) {
             case RexInputRef field -> context.requireSupported(fields.get(field.getIndex()));
@@ -135,7 +163,10 @@ final class ExpressionBinder {
     private Expression bindCall(RexCall call) {
         return switch (findOperation(call)) {
             case Operation.Constant constant -> constant.literal();
-            case Operation.Placeholder placeholder -> context.source.readLiteral(placeholder.lineNumber());
+            case Operation.Placeholder placeholder -> {
+                Literal literal = context.source.readLiteral(placeholder.lineNumber());
+                yield literal.type().equals(Type.TIMESTAMPTZ) ? new Literal(Type.TIMESTAMP, literal.text()) : literal;
+            }
             case Operation.Cast conversion -> {
                 Expression value = bind(call.getOperands().getFirst());
                 Expression result =
@@ -218,7 +249,12 @@ final class ExpressionBinder {
                     trackRow(operands.getFirst()),
                     query.fields().stream().map(context::trackColumn).toList()));
             return () -> subqueries.bindQuantified(
-                    row, quantified.group(1), quantified.group(2).equals("all"), query);
+                    localComparison == null
+                            ? row
+                            : row.stream().map(localComparison::rejectAmbiguity).toList(),
+                    quantified.group(1),
+                    quantified.group(2).equals("all"),
+                    convertFields(query, row));
         }
         if (!operands.isEmpty() && hasName(operands.getFirst(), "row")) {
             List<List<Expression>> rows = operands.stream().map(this::bindRow).toList();
@@ -250,8 +286,9 @@ final class ExpressionBinder {
             case Operation.CONDITION -> Operators.toBoolean(values.getFirst());
             case Operation.OUTER_COLUMN, Operation.KEY_COPY -> values.getFirst();
             case Operation.GROUPING_SET_TAG -> TRUE;
-            case "now", "current_timestamp", "localtimestamp" -> context.readClock();
-            case "current_date" -> cast(context.readClock(), Type.DATE);
+            case "now", "current_timestamp" -> context.readClock();
+            case "localtimestamp" -> readLocalClock();
+            case "current_date" -> cast(readLocalClock(), Type.DATE);
             case Operation.ROW_KEY -> Functions.encodeRow(values);
             case "row" -> throw createUnsupportedError("Row values are supported only in comparisons and IN");
             case "in", "not in" ->
@@ -264,6 +301,29 @@ final class ExpressionBinder {
             }
             default -> Operators.bind(name, values);
         };
+    }
+
+    private Expression readLocalClock() {
+        return localComparison == null ? context.readClock() : localComparison.addOffset(context.readClock());
+    }
+
+    /** Converts the fields of {@code query} for their comparison with {@code row}. A UUID parameter is a string. */
+    private BoundRelation convertFields(BoundRelation query, List<Expression> row) {
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        List<ColumnReference> convertedFields = new ArrayList<>(query.fields());
+        for (int index = 0; index < Math.min(row.size(), convertedFields.size()); index++) {
+            ColumnReference field = convertedFields.get(index);
+            Expression value = field;
+            if (row.get(index).type().equals(Type.UUID)
+                    && context.columns.findDefinition(field) instanceof Literal literal
+                    && Coercions.isUntyped(literal)) {
+                value = cast(field, Type.UUID);
+            } else if (localComparison != null) {
+                value = localComparison.rejectAmbiguity(localComparison.convertOperand(context.trackColumn(field)));
+            }
+            convertedFields.set(index, context.columns.assign(value, assignments));
+        }
+        return new BoundRelation(Relations.extend(query.relation(), assignments), convertedFields);
     }
 
     /** {@code node} has been bound. */

@@ -22,7 +22,7 @@ import org.apache.calcite.rex.RexNode;
  * cast to or compared with a time without a zone, and those that stand beside an instant.
  */
 final class LocalTimeParameters {
-    private static final Set<String> FORWARDING_NAMES = Set.of(
+    static final Set<String> FORWARDING_NAMES = Set.of(
             "coalesce",
             "ifnull",
             "nullif",
@@ -85,6 +85,9 @@ final class LocalTimeParameters {
             boolean meetsInstant =
                     firstTyped.getFirst().isInstant() && !firstTyped.getFirst().isLocalTime();
             (meetsInstant ? firstTyped : operands).forEach(operand -> recordLocalValue(operand.value()));
+            if (!meetsInstant && operands.stream().anyMatch(TrackedValue::isInstant)) {
+                ParameterContexts.recordBesideClock(operands.getFirst().value());
+            }
         }
     }
 

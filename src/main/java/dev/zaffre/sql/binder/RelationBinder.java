@@ -114,6 +114,10 @@ public final class RelationBinder {
                 new ReproducibleSums(columns).rewrite(root.relation()),
                 root.fields(),
                 query.columnNames(),
+                IntStream.range(0, root.fields().size())
+                        .filter(index -> context.isReadAsInstant(root.fields().get(index)))
+                        .boxed()
+                        .toList(),
                 context.isVolatile(),
                 context.repeatability);
     }

@@ -63,6 +63,8 @@ final class ValueOrigins {
                         getValue(operands.getFirst()), !new TimeZones(this).convertsFromInstant(operands.getFirst()));
             case Operation.Named named -> deriveOrigins(named.name(), listValues(operands), value);
             case Operation.Cast _ -> mergeOrigins(listValues(operands), value);
+            case Operation.Placeholder placeholder
+            when value.type().equals(Type.TIMESTAMP) -> Set.of(getTimestampOrigin(placeholder.lineNumber()));
             case Operation.Window _ -> Objects.requireNonNull(originsByWindow.get(node));
             case Operation.Subquery _ -> getValue(node).origins();
             case null, default ->
@@ -74,6 +76,13 @@ final class ValueOrigins {
                 };
         };
         valuesByNode.put(node, new TrackedValue(value, origins));
+    }
+
+    private Origin getTimestampOrigin(int lineNumber) {
+        if (context.source.readLiteral(lineNumber).type().equals(Type.TIMESTAMPTZ)) {
+            return Origin.INSTANT;
+        }
+        return context.source.findOffset(lineNumber).isPresent() ? Origin.LOCAL_TIME : Origin.CONSTANT_TIME;
     }
 
     /** Returns the origins of the {@code result} of the operator, function, aggregate or window function {@code name}. */

@@ -130,6 +130,11 @@ public final class ParameterContexts {
         }
     }
 
+    /** Records that {@code value} is compared with both a local time and an instant, as in BETWEEN. */
+    public static void recordBesideClock(Expression value) {
+        findReference(value).ifPresent(reference -> reference.isBesideLocalTime = true);
+    }
+
     /** Forgets the references to times, before the statement is bound again with other types. */
     public static void discardTimes() {
         if (CURRENT.isBound()) {

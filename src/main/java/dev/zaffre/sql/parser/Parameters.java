@@ -15,24 +15,32 @@ public final class Parameters {
     private final List<Literal> values;
     private final Map<Integer, ParameterType> suggestedTypesByIndex = new HashMap<>();
 
-    private Parameters(List<Literal> values) {
+    private final ClientOffsets offsets;
+
+    private Parameters(List<Literal> values, ClientOffsets offsets) {
+        this.offsets = offsets;
         this.values = values;
     }
 
     /** Throws INVALID_REQUEST unless {@code values} has one value for each parameter of {@code tokens}. */
-    public static Parameters bindValues(List<Token> tokens, List<Literal> values) {
+    public static Parameters bindValues(List<Token> tokens, List<Literal> values, ClientOffsets offsets) {
         int count = countParameters(tokens);
         if (values.size() != count) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
                     "The number of parameter values is " + values.size() + ", expected " + count);
         }
-        return new Parameters(values);
+        return new Parameters(values, offsets);
     }
 
     /** Binds NULL, which suits every context, to each parameter of {@code tokens}. */
     public static Parameters bindNulls(List<Token> tokens) {
-        return new Parameters(Collections.nCopies(countParameters(tokens), new Literal(Type.VARCHAR, null)));
+        return new Parameters(
+                Collections.nCopies(countParameters(tokens), new Literal(Type.VARCHAR, null)), ClientOffsets.NONE);
+    }
+
+    public ClientOffsets getOffsets() {
+        return offsets;
     }
 
     public boolean isEmpty() {
@@ -83,7 +91,7 @@ public final class Parameters {
                 .orElse(0);
     }
 
-    private static int getIndex(Token parameter) {
+    static int getIndex(Token parameter) {
         return Integer.parseInt(parameter.text().substring(1)) - 1;
     }
 }

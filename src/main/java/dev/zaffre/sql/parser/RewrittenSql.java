@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression.Literal;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,13 @@ public record RewrittenSql(
                     .createError(ErrorCode.INVALID_SQL, "A list of single values cannot be compared with a row");
         }
         return token.kind() == Token.Kind.PARAMETER ? parameters.getValue(token) : Literals.read(token);
+    }
+
+    /** Returns the entry of {@link ClientOffsets} for the placeholder at {@code lineNumber}. */
+    public Optional<ZoneOffset> findOffset(int lineNumber) {
+        return Optional.of(getToken(lineNumber))
+                .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                .map(token -> parameters.getOffsets().offsetsByIndex().get(Parameters.getIndex(token)));
     }
 
     /** Records the type of the context of the placeholder at {@code lineNumber}, if it is a parameter. */

@@ -1,6 +1,7 @@
 package dev.zaffre.differential.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.base.CharMatcher;
@@ -14,6 +15,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Timestamp;
 import java.sql.Types;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.Calendar;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -270,11 +273,178 @@ class ParameterDifferentialTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "One value cannot suit both a local column and an instant, because sessions have no time zone",
-            withExceptions = AssertionError.class)
     void anOffsetAppliesBesideAShiftedClockAsTheDefaultOfAColumn() throws SQLException {
         assertDefaultPrecedes("now() + INTERVAL '1 day'", Duration.ofHours(25));
+    }
+
+    /** The default is 14:00:00.5 in UTC, between the value's local time and its instant. PostgreSQL is in New York. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM events WHERE coalesce(ended_at, CLOCK) < ?",
+                "SELECT id FROM events WHERE (CASE WHEN id > 3 THEN sold_at ELSE CLOCK END, id) < (?, 0)",
+                "SELECT id FROM events WHERE coalesce(ended_at, CLOCK + id * INTERVAL '1 hour') < ?",
+                "SELECT id FROM events WHERE date_trunc('hour', coalesce(ended_at, CLOCK)) < ?",
+                "SELECT id FROM events WHERE ? BETWEEN sold_at AND coalesce(ended_at, CLOCK)",
+                "SELECT id FROM events WHERE ? BETWEEN sold_at AND CLOCK",
+                "SELECT id FROM events WHERE sold_at < least(?, CLOCK)",
+                "SELECT id FROM events GROUP BY id HAVING max(coalesce(ended_at, CLOCK)) < ?",
+                "SELECT id FROM (SELECT id, coalesce(ended_at, CLOCK) + INTERVAL '1 hour' AS x FROM events) e WHERE x < ?",
+                "SELECT id FROM (SELECT id, lag(sold_at, 1, CLOCK) OVER (ORDER BY id) AS x FROM events) e WHERE x < ?",
+                "SELECT id FROM (SELECT id, sold_at AS x FROM events UNION SELECT 99, CLOCK) e WHERE x < ?",
+                "SELECT id FROM events e WHERE (SELECT coalesce(ended_at, CLOCK) FROM events WHERE id = e.id) < ?",
+                "SELECT id FROM events e WHERE ? > ALL (SELECT coalesce(ended_at, CLOCK) FROM events WHERE id = e.id)"
+            })
+    void eachBranchIsComparedByItsKind(String query) throws SQLException {
+        String sql = addEvents(query);
+        Timestamp value = Timestamp.from(NOON_IN_NEW_YORK);
+        try (Statement statement = server.getConnection().createStatement()) {
+            statement.execute("BEGIN; SET LOCAL TIME ZONE 'America/New_York'");
+            try {
+                assertRows(sql, value, readRows(server.getConnection(), sql, value));
+            } finally {
+                statement.execute("ROLLBACK");
+            }
+        }
+    }
+
+    @Test
+    void aTimeOfAnUnknownKindIsRefusedOnlyIfItsKindDecides() throws SQLException {
+        String sql = addEvents(
+                "SELECT count(*) FROM (SELECT date_trunc('hour', coalesce(ended_at, CLOCK)) AS x FROM events) e WHERE x < ?");
+        assertRows(sql, Timestamp.from(NOON_IN_NEW_YORK.plus(Duration.ofDays(1))), List.of("24"));
+        assertThatThrownBy(() -> readRows(connection, sql, Timestamp.from(NOON_IN_NEW_YORK)))
+                .hasMessageContaining("cast the parameter");
+    }
+
+    private static String addEvents(String query) {
+        return "WITH events AS (SELECT *, CASE WHEN id > 3 THEN sold_at END AS ended_at FROM sample) "
+                + query.replace("CLOCK", "least(now(), '2026-01-01 14:00:00.5+00')") + " ORDER BY 1";
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sold_at",
+                "to_timestamp(1767225600 + id * 600)",
+                "sold_at AT TIME ZONE 'UTC'",
+                "coalesce(sold_at, now())",
+                "sold_at::timestamptz AT TIME ZONE 'Asia/Tokyo'"
+            })
+    void keysetPaginationReturnsEachRowOnce(String key) throws SQLException {
+        for (Connection database : List.of(connection, simpleConnection)) {
+            for (String zone : List.of("America/New_York", "Europe/Berlin")) {
+                assertThat(countPaginatedRows(database, key, Calendar.getInstance(TimeZone.getTimeZone(zone))))
+                        .as(zone)
+                        .isEqualTo(24);
+            }
+        }
+    }
+
+    private static int countPaginatedRows(Connection database, String key, Calendar calendar) throws SQLException {
+        int rowCount = 0;
+        try (PreparedStatement statement =
+                database.prepareStatement("SELECT " + key + " FROM sample WHERE " + key + " > ? ORDER BY 1 LIMIT 4")) {
+            Timestamp lastKey = new Timestamp(0);
+            for (int page = 0; page < EXECUTION_COUNT; page++) {
+                statement.setTimestamp(1, lastKey, calendar);
+                for (ResultSet rows = statement.executeQuery(); rows.next(); rowCount++) {
+                    lastKey = rows.getTimestamp(1, calendar);
+                }
+            }
+        }
+        return rowCount;
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A result column has one type, and pgjdbc reads a timestamp in its own zone",
+            withExceptions = AssertionError.class)
+    void theClockAsTheDefaultOfAColumnIsReadAsAnInstant() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(
+                        addEvents("SELECT coalesce(ended_at, CLOCK), CLOCK FROM events WHERE id = 0"))) {
+            rows.next();
+            Calendar calendar = Calendar.getInstance(TimeZone.getTimeZone("America/New_York"));
+            assertThat(rows.getTimestamp(1, calendar)).isEqualTo(rows.getTimestamp(2, calendar));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ? AT TIME ZONE 'Asia/Tokyo'",
+                "SELECT ? AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo'",
+                "SELECT least(?, now())",
+                "SELECT least(?, TIMESTAMPTZ '0044-03-15 12:00+00 BC')"
+            })
+    void anInstantParameterStaysOneInTheResult(String sql) throws SQLException {
+        aParameterHasTheSameTypeAndMeaning(
+                sql, List.of(Timestamp.from(NOON_IN_NEW_YORK), OffsetDateTime.parse("2020-01-01T12:00+09:00")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id = ANY('{1, 2}')",
+                "id = ANY('{}')",
+                "nullif(id, 1) <> ALL('{}')",
+                "id <> ALL('{1,NULL}')",
+                "id = ANY(NULL)",
+                "id = ANY(ARRAY[]::int[])",
+                "id = ANY(('{1,2}')::int8[])",
+                "id = ANY(ARRAY[1.2 + 1.4, least(5, 6)]::int[])",
+                "sold_at = ANY(ARRAY['2026-01-01 12:00+09']::timestamp with time zone[])",
+                "ratio = ANY('{0.1,0.5}')",
+                "ratio = ANY('{0.1,0.5}'::numeric(3, 1)[])"
+            })
+    void aConstantArrayMatchesItsElements(String condition) throws SQLException {
+        anIndirectlyUsedTimestampHasTheSameMeaning("SELECT id FROM sample WHERE " + condition + " ORDER BY 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT id)",
+                "SELECT (SELECT (SELECT id + 1) WHERE id > 3) + 1",
+                "SELECT (SELECT quantity FROM sample WHERE id = a.id + 5)",
+                "SELECT count(*) FROM sample WHERE id < (SELECT quantity FROM sample WHERE id = a.id * 2)"
+            })
+    void aScalarSubqueryReadsAQueryTwoLevelsOut(String subquery) throws SQLException {
+        anIndirectlyUsedTimestampHasTheSameMeaning("SELECT (" + subquery + ") AS x FROM sample a ORDER BY a.id");
+    }
+
+    static Stream<Arguments> listDriverValues() throws SQLException {
+        UUID token = UUID.fromString("123e4567-e89b-12d3-a456-426614174101");
+        return Stream.of(
+                arguments("id = ANY(?)", new long[] {1, 2}),
+                arguments("id <> ALL(?)", new long[0]),
+                arguments("id::text = ANY(?)", new String[] {"1", "2,'3\""}),
+                arguments("token = ANY(?)", connection.createArrayOf("uuid", new UUID[] {token})),
+                arguments("token IN (SELECT ?)", token));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDriverValues")
+    void arraysAndUuidsMatchInBothQueryModes(String condition, Object value) throws SQLException {
+        String sql = "SELECT id FROM sample WHERE " + condition + " ORDER BY 1";
+        assertRows(sql, value, readRows(server.getConnection(), sql, value));
+    }
+
+    @Test
+    void aUuidWithoutHyphensHasItsCanonicalText() throws SQLException {
+        Object tokens = connection.createArrayOf("uuid", new String[] {"123e4567e89b12d3a456426614174101"});
+        assertThat(readRows(connection, "SELECT id FROM sample WHERE token::text = ANY(?::text[])", tokens))
+                .containsExactly("1");
+    }
+
+    @Test
+    void theResetStatementsOfAsyncpgSucceed() throws SQLException {
+        try (Statement statement = simpleConnection.createStatement()) {
+            statement.execute("SET lock_timeout = 5");
+            statement.execute("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;");
+        }
+        assertThat(readRows(simpleConnection, "SHOW lock_timeout", "")).containsExactly("0");
     }
 
     private static void assertDefaultPrecedes(String defaultValue, Duration timeFromNow) throws SQLException {

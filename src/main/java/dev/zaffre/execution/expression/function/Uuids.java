@@ -21,6 +21,11 @@ public final class Uuids {
         return CANONICAL_TEXT.matcher(text).matches();
     }
 
+    /** Returns the canonical form of {@code text}, or throws IllegalArgumentException. */
+    public static String normalizeText(String text) {
+        return formatBytes(parseText(text));
+    }
+
     /** Accepts PostgreSQL's spellings: optional braces, and an optional hyphen after each group of four digits. */
     static byte[] parseText(String text) {
         if (!TEXT.matcher(text).matches()) {
