@@ -2,6 +2,7 @@
 
 **Found by** independent tests of the recovery fixes, as several bugs with one cause: [results that did not resume](unordered-results-did-not-resume.md),
 [added sorts that failed a union](added-sort-failed-streamed-results.md), and [idle results that kept their space](idle-sorts-blocked-large-queries.md).
+An independent test of the core found that windows without `PARTITION BY` did not resume either.
 
 **Cause.** A new attempt dropped its first rows, so it had to repeat the order of the spooled ones.
 
@@ -37,3 +38,4 @@ without an added sort. No fix was tried; a sort there would bring back the failu
 the fingerprints, and only the earlier order resumes.
 
 **Tests.** `SpoolTargetTest.shuffledAttemptsSpoolEachDuplicateOnce`, `RecoveryTest.aPartlyDeliveredUnorderedResultResumes`, `SortBoundariesTest`.
+`ResultSequencesTest` has the expected failure.

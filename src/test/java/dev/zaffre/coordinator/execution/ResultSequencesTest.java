@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSequencesTest {
     @ParameterizedTest
@@ -39,6 +40,28 @@ class ResultSequencesTest {
                 UNION ALL SELECT product_id FROM product""", "merge");
 
         assertThat(plan.fragments()).noneMatch(fragment -> fragment.output() instanceof Output.Merge);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Another attempt may pass other groups through the limit",
+            withExceptions = AssertionError.class)
+    void aFilterAboveTheLimitOfAnAggregationResumes() {
+        assertResumes(
+                "SELECT * FROM (SELECT DISTINCT customer_id FROM sales LIMIT 900000) s WHERE customer_id % 7 > 0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A changed lookup row may shift the rows of an inner join",
+            withExceptions = AssertionError.class)
+    void anExportThatLookupsFilterResumes() {
+        assertResumes("SELECT sale_id, segment FROM sales JOIN customer_profile USING (customer_id)");
+    }
+
+    private static void assertResumes(String sql) {
+        QueryPlan plan = PinnedLimits.pinLimits(SortBoundariesTest.createPlan(sql, "merge"));
+        assertThat(new ResultSequences(plan).mayFailToResume()).isFalse();
     }
 
     @Test

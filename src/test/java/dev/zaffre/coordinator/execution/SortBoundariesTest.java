@@ -18,6 +18,7 @@ class SortBoundariesTest {
     @ValueSource(
             strings = {
                 "SELECT store_id FROM sales ORDER BY sale_id",
+                "SELECT sale_id, rank() OVER (ORDER BY store_id), sum(store_id) OVER () FROM sales",
                 "SELECT sale_id, random() FROM sales ORDER BY 1",
                 "SELECT sale_id FROM sales ORDER BY store_id LIMIT 1000000 OFFSET 5",
                 "SELECT sale_id, row_number() OVER (PARTITION BY store_id) FROM sales ORDER BY 1",
