@@ -153,6 +153,12 @@ final class MessageWriter {
         }
     }
 
+    /** Flushes, and runs {@code action} when all messages are sent or the connection has failed. */
+    void flushAndRun(Runnable action) {
+        flush();
+        lastFlush.addListener(_ -> action.run());
+    }
+
     /** Blocks until at most one flush is in progress. */
     void awaitCapacity() {
         previousFlush.awaitUninterruptibly();

@@ -33,6 +33,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
     private final Authenticator authenticator;
     private final QueryRegistry registry;
     private final QueryCatalog catalog;
+    private final SendLimiter sendLimiter;
     private final Duration handshakeTimeout;
     private final Duration idleTimeout;
 
@@ -41,6 +42,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
         this.authenticator = authenticator;
         this.registry = registry;
         this.catalog = catalog;
+        sendLimiter = new SendLimiter(configuration.get(TransportSettings.HTTP_BUFFER_LIMIT) / 3);
         handshakeTimeout = configuration.get(TransportSettings.HTTP_REQUEST_TIMEOUT);
         idleTimeout = configuration.get(TransportSettings.HTTP_IDLE_TIMEOUT);
     }
@@ -62,7 +64,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                     Session session = new Session(
                             new SessionObjects(registry.openClientHeap(
                                     user, "prepared statements and cursors", /* isInteractive= */ false)),
-                            new QueryRunner(registry, catalog, user, parameters, cancellation),
+                            new QueryRunner(registry, catalog, user, parameters, cancellation, sendLimiter),
                             parameters,
                             cancellation,
                             writer);

@@ -27,13 +27,16 @@ final class QueryRunner {
     private final User user;
     private final SessionParameters parameters;
     private final Cancellation cancellation;
+    private final SendLimiter sendLimiter;
 
     QueryRunner(
             QueryRegistry registry,
             QueryCatalog catalog,
             User user,
             SessionParameters parameters,
-            Cancellation cancellation) {
+            Cancellation cancellation,
+            SendLimiter sendLimiter) {
+        this.sendLimiter = sendLimiter;
         this.registry = registry;
         this.catalog = catalog;
         this.user = user;
@@ -72,7 +75,7 @@ final class QueryRunner {
     ResultCursor startQuery(PreparedStatement statement, List<@Nullable Object> values) {
         Query query = cancellation.awaitResult(registry.submitQuery(
                 user, /* connection= */ hashCode(), translateQuery(statement, values), /* retainsRows= */ false));
-        return new ResultCursor(query, cancellation, () -> registry.deleteQuery(query));
+        return new ResultCursor(query, cancellation, sendLimiter, () -> registry.deleteQuery(query));
     }
 
     private SqlStatement translateQuery(PreparedStatement statement, List<? extends @Nullable Object> boundValues) {

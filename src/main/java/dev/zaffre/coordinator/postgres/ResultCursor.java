@@ -18,7 +18,10 @@ import io.netty.buffer.PooledByteBufAllocator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a query's result forward from the spool. It deletes the query after the last row, or when a read fails. */
 final class ResultCursor implements AutoCloseable {
@@ -29,6 +32,10 @@ final class ResultCursor implements AutoCloseable {
 
     private static final int MAX_CHUNK_ROW_COUNT = 4096;
     private static final int MAX_CHUNK_BYTE_COUNT = 64 << 10;
+    /** Rows that may take more bytes need a lease from the {@link SendLimiter}. */
+    private static final int MAX_UNLEASED_BYTE_COUNT = 1 << 20;
+
+    private static final Duration LEASE_POLL_INTERVAL = Duration.ofMillis(500);
     /** After this wait for the client, the decoded rows are freed, and read again later. */
     private static final Duration STALL_TIMEOUT = Duration.ofMillis(50);
 
@@ -36,12 +43,16 @@ final class ResultCursor implements AutoCloseable {
 
     private final Query query;
     private final Cancellation cancellation;
+    private final SendLimiter sendLimiter;
     private final Runnable deleteAction;
     private int minPageRowCount = MIN_PAGE_ROW_COUNT;
     private long nextRow;
     private boolean isFinished;
+    /** The size of the next chunk if its lease was not available, and otherwise 0. */
+    private long deferredByteCount;
 
-    ResultCursor(Query query, Cancellation cancellation, Runnable deleteAction) {
+    ResultCursor(Query query, Cancellation cancellation, SendLimiter sendLimiter, Runnable deleteAction) {
+        this.sendLimiter = sendLimiter;
         this.query = query;
         this.cancellation = cancellation;
         this.deleteAction = deleteAction;
@@ -130,19 +141,43 @@ final class ResultCursor implements AutoCloseable {
     private long sendUntilStalled(Page page, RowEncoder encoder, MessageWriter writer) {
         long row = page.offset();
         query.checkNotFailed();
+        CompletableFuture<Boolean> lease = awaitDeferredLease();
         try (PageCursor cursor = query.openCursor(page)) {
             Batch unsentRows = new Batch(0, List.of());
             do {
                 cancellation.checkNotCancelled();
                 Batch rows = unsentRows.rowCount() > 0 ? unsentRows : cursor.readBatch();
                 Batch chunk = rows.sliceWithin(0, Math.min(rows.rowCount(), MAX_CHUNK_ROW_COUNT), MAX_CHUNK_BYTE_COUNT);
+                long byteCount = RowEncoder.getMaxEncodedSize(chunk);
+                if (lease == null && byteCount > MAX_UNLEASED_BYTE_COUNT) {
+                    lease = sendLimiter.tryAcquireLease(byteCount, Duration.ZERO);
+                    if (lease == null) {
+                        deferredByteCount = byteCount;
+                        break;
+                    }
+                }
                 writer.writeEncodedMessages(encodeRows(chunk, encoder));
+                Optional.ofNullable(lease).ifPresent(heldLease -> writer.flushAndRun(() -> heldLease.complete(true)));
+                lease = null;
                 query.recordActivity();
                 unsentRows = rows.slice(chunk.rowCount(), rows.rowCount() - chunk.rowCount());
                 row += chunk.rowCount();
             } while (row < page.getNextOffset() && writer.awaitCapacity(STALL_TIMEOUT));
         }
         return row;
+    }
+
+    /** Waits while no decoded rows are held. Returns null if no chunk is deferred. */
+    private @Nullable CompletableFuture<Boolean> awaitDeferredLease() {
+        CompletableFuture<Boolean> lease = null;
+        while (deferredByteCount > 0 && lease == null) {
+            cancellation.checkNotCancelled();
+            query.checkNotFailed();
+            query.recordActivity();
+            lease = sendLimiter.tryAcquireLease(deferredByteCount, LEASE_POLL_INTERVAL);
+        }
+        deferredByteCount = 0;
+        return lease;
     }
 
     /** The copy has the exact size, so the buffer limit counts all the memory that a stalled client holds. */

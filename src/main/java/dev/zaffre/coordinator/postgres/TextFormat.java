@@ -20,6 +20,7 @@ final class TextFormat {
     private static final long FIRST_ISO_DAY = LocalDate.of(1, 1, 1).toEpochDay();
     private static final long LAST_ISO_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
     private static final String UTC_OFFSET = "+00";
+    private static final int HEX_CHUNK_BYTE_COUNT = 8 << 10;
     private static final int DATE_LENGTH = "2000-01-01".length();
     private static final int TIMESTAMP_LENGTH = "2000-01-01 00:00:00".length();
     /** The decimal exponents from which numbers are in scientific notation. */
@@ -40,16 +41,20 @@ final class TextFormat {
             case DOUBLE ->
                 writeText(formatFloat(Double.toString(column.getDouble(row)), DOUBLE_EXPONENT_LIMIT), address);
             case VARCHAR -> BinaryFormat.writeString(column, row, address);
-            case VARBINARY ->
-                writeText(
-                        "\\x"
-                                + HexFormat.of()
-                                        .formatHex(NativeMemory.toArray(
-                                                column.getStringAddress(row), column.getStringLength(row))),
-                        address);
+            case VARBINARY -> writeBytea(column.getStringAddress(row), column.getStringLength(row), address);
             case DATE -> writeDate(column, row, address);
             case TIMESTAMP -> writeTimestamp(column, row, address);
         };
+    }
+
+    private static long writeBytea(long sourceAddress, int length, long address) {
+        long endAddress = writeText("\\x", address);
+        for (int offset = 0; offset < length; offset += HEX_CHUNK_BYTE_COUNT) {
+            byte[] chunk =
+                    NativeMemory.toArray(sourceAddress + offset, Math.min(HEX_CHUNK_BYTE_COUNT, length - offset));
+            endAddress = writeText(HexFormat.of().formatHex(chunk), endAddress);
+        }
+        return endAddress;
     }
 
     private long writeDate(Vector column, int row, long address) {

@@ -4,6 +4,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.TestCluster;
 import java.io.DataInputStream;
@@ -13,9 +14,13 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,40 @@ class SessionLimitsTest {
             assertThat(readResponseTypes(socket)).isEqualTo("TDCZ");
             assertThat(shutdown).succeedsWithin(Duration.ofSeconds(60));
             assertThat(idleSocket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void readersOfWideRowsWaitForBuffersBesideAStalledClient(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
+            throws IOException {
+        cluster.close();
+        DuckDb.writeParquet(dataDirectory.resolve("items/0.parquet"), "SELECT 12000000 AS size");
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of("http.buffer_limit", "32MB"));
+        try (Closer closer = Closer.create();
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Socket> sockets = new ArrayList<>();
+            while (sockets.size() < 6) {
+                sockets.add(closer.register(openSession()));
+                sendMessage(
+                        sockets.getLast(), "Q", "BEGIN; DECLARE c CURSOR FOR SELECT repeat('x', size) FROM items\0");
+                assertThat(readResponseTypes(sockets.getLast())).isEqualTo("CCZ");
+            }
+            sendMessage(sockets.removeFirst(), "Q", "FETCH ALL FROM c\0");
+            waitUntil("the row is queued", () -> cluster.sumMetric("zaffre_http_buffered_bytes") >= 12_000_000);
+
+            List<Future<String>> responses = sockets.stream()
+                    .map(socket -> executor.submit(() -> {
+                        sendMessage(socket, "Q", "FETCH ALL FROM c\0");
+                        // The latency of a network makes the transfers overlap.
+                        Thread.sleep(300);
+                        return readResponseTypes(socket);
+                    }))
+                    .toList();
+
+            assertThat(responses)
+                    .allSatisfy(response -> assertThat(response)
+                            .succeedsWithin(Duration.ofSeconds(60))
+                            .isEqualTo("TDCZ"));
         }
     }
 
