@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.zaffre.transport.Incarnations;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -146,6 +147,17 @@ final class BranchTracker {
                     || (!other.isUnproven()
                             && other.group().id().historyId()
                                     == own.group().id().historyId());
+        }
+        List<String> voterIds = own.group().listVoterIds();
+        long divergedCount = voterIds.stream()
+                .filter(id -> id.equals(sender.id()) || divergedNodesById.containsKey(id))
+                .count();
+        if (own.isUnproven()
+                && other.isUnproven()
+                && voterIds.contains(self.id())
+                && !own.group().intersectsEveryQuorum(divergedCount)) {
+            // The other voters may have commits that this one has missed, and its departure could outvote them.
+            return false;
         }
         Set<String> departedIds = listDepartedIds(sender, other);
         if (own.isUnproven() && !other.isUnproven() && !own.hasAbandoned(other)) {

@@ -120,6 +120,30 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void laggingVotersDoNotJoinTheDiskOfATestedBackup() {
+        SimulatedCluster copy = new SimulatedCluster(cluster);
+        restartCluster(cluster, false);
+        history.runFor(TIMEOUT);
+        // The greater fingerprint wins a tie.
+        do {
+            restartCluster(copy, false);
+            copy.runFor(TIMEOUT);
+        } while (copy.getMachine(first.id).disk.group().computeFingerprint()
+                < first.disk.group().computeFingerprint());
+        List<Machine> lagging = workers.subList(1, 3);
+        lagging.forEach(Machine::kill);
+        assertAppends(first);
+        cluster.listMachines().forEach(Machine::kill);
+
+        first.restart(copy.getMachine(first.id).disk);
+        lagging.forEach(Machine::start);
+        history.runFor(TIMEOUT);
+        cluster.listMachines().forEach(Machine::start);
+
+        assertAppends(second);
+    }
+
+    @Test
     void aCommitThatARecoveryCompletesTakesEffectOnce() {
         workers.forEach(Machine::pause);
         CompletableFuture<?> append = history.appendToken(first);
