@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.manifest.CatalogFile;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.CatalogState.Import;
 import dev.zaffre.storage.manifest.ContentHash;
@@ -60,6 +61,7 @@ public final class LocalImport {
     private final Map<String, byte[]> newBlobs = new ConcurrentHashMap<>();
     private final Map<String, Import> newImports = new ConcurrentHashMap<>();
     private final Set<String> warnings = new ConcurrentSkipListSet<>();
+    private Set<String> previousNodeIds = Set.of();
     private boolean addsReplicas;
     private @Nullable Path excludedPath;
 
@@ -86,6 +88,7 @@ public final class LocalImport {
     public LocalImport setPreviousCluster(Map<String, Path> directoriesByNodeId, int previousReplicaCount) {
         directoriesByNodeId.forEach((id, directory) -> omittedNodes.put(id, new StorageDirectory(directory)));
         omittedNodes.keySet().removeAll(Sets.union(coordinators.keySet(), workers.keySet()));
+        previousNodeIds = Set.copyOf(directoriesByNodeId.keySet());
         addsReplicas = replicaCount > previousReplicaCount;
         return this;
     }
@@ -108,6 +111,7 @@ public final class LocalImport {
      */
     public List<String> importTables(Path dataDirectory, Set<String> lookupTableNames) {
         try {
+            archiveLeftoverCatalogs();
             OfflineCatalog catalog = openCatalog();
             catalog.requireVoterLogs();
             CatalogState previous = catalog.readState(this::readBlob);
@@ -148,6 +152,19 @@ public final class LocalImport {
         } catch (IOException | UncheckedIOException e) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE, "Cannot import " + dataDirectory + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** A directory that the previous cluster lacks may be of a history that a restore has discarded. */
+    private void archiveLeftoverCatalogs() throws IOException {
+        Map<String, StorageDirectory> directories = new TreeMap<>();
+        List.of(coordinators, workers, omittedNodes).forEach(directories::putAll);
+        if (Maps.filterKeys(directories, previousNodeIds::contains).values().stream()
+                .anyMatch(directory -> Files.exists(directory.resolve(StorageDirectory.CATALOG_NAME)))) {
+            directories.keySet().removeAll(previousNodeIds);
+            for (StorageDirectory directory : directories.values()) {
+                new CatalogFile(directory).archiveFile();
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -211,8 +212,10 @@ class LocalImportTest {
     }
 
     private void importAgain(int previousWorkerCount, int previousReplicaCount, int workerCount, int replicaCount) {
+        Map<String, Path> previousDirectories = new HashMap<>(mapWorkerDirectories(previousWorkerCount));
+        previousDirectories.put(WRITER, root.resolve(WRITER));
         new LocalImport(mapWorkerDirectories(workerCount), Map.of(WRITER, root.resolve(WRITER)), replicaCount)
-                .setPreviousCluster(mapWorkerDirectories(previousWorkerCount), previousReplicaCount)
+                .setPreviousCluster(previousDirectories, previousReplicaCount)
                 .importTables(cluster.getDataDirectory(), Set.of());
     }
 

@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
@@ -9,15 +10,39 @@ import dev.zaffre.catalog.StoredGroup;
 import dev.zaffre.catalog.VoterGroup;
 import dev.zaffre.catalog.VoterLog;
 import dev.zaffre.storage.manifest.CatalogFile;
+import dev.zaffre.storage.manifest.CatalogRoot;
 import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OfflineCatalogTest {
+    @Test
+    void aDirectoryThatThePreviousClusterLacksDoesNotUndoARestore(@TempDir Path root) throws IOException {
+        Map<String, Path> restored = Map.of("worker-0", root.resolve("worker-0"));
+        Map<String, Path> workers = Maps.toMap(List.of("worker-0", "worker-1"), root::resolve);
+        Path emptyDirectory = Files.createDirectory(root.resolve("empty"));
+        new LocalImport(restored, Map.of(), 1).importTables(emptyDirectory, Set.of());
+        CatalogFile file = new CatalogFile(new StorageDirectory(root.resolve("worker-0")));
+        StoredGroup backup = file.readGroup();
+        DuckDb.writeParquet(root.resolve("data/later.parquet"), "SELECT 1 AS id");
+        new LocalImport(workers, Map.of(), 1).importTables(root.resolve("data"), Set.of());
+        file.writeGroup(backup);
+
+        new LocalImport(workers, Map.of(), 1).setPreviousCluster(restored, 1).importTables(emptyDirectory, Set.of());
+
+        assertThat(CatalogRoot.decode(file.readGroup().computeLastVersion())
+                        .state()
+                        .blobIdsByTable())
+                .isEmpty();
+    }
+
     @Test
     void anEmptyDiskThatAdoptedAnEarlierGroupCountsAsLost(@TempDir Path root) throws IOException {
         List<String> ids = List.of("intact", "rejoined", "empty");
