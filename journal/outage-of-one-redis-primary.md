@@ -13,3 +13,17 @@ requesting its keys. After 17 s, 5 of 9 lookups of a healthy primary failed at o
 primaries that no other request uses wait for their full timeout.
 
 **Tests.** `LookupFaultTest.aLongOutageOfOneServerDoesNotFailTheKeysOfAnother` and `RedisSourceTest.thePrimariesOfKeysStayKnownInAnOutage`.
+
+## A silent primary
+
+A later independent test paused a primary instead. Queries of healthy primaries failed after 24 to 42 s.
+
+**Cause.** Each failed request closed the connection to all nodes, whose replacement waited for the silent one. Those requests also held every permit.
+
+**Fix.** A cluster's connection stays in use until its replacement is open, and is replaced at most twice a second. A request may exceed the
+limits of `ShardQueue` if each one in flight needs a server that it does not. In that test, 344 queries of healthy primaries then finished instead
+of 126, none failed, and the longest took 9.7 s.
+
+**Cost.** Up to a quarter more requests may be in flight to a cluster, and a reconnection may start 0.5 s later.
+
+**Tests.** `LookupFaultTest.aSilentServerLeavesAPermitForTheKeysOfAnother` and `RedisSourceTest.aClusterConnectionServesUntilItsReplacementIsOpen`.

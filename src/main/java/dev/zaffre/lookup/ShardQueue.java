@@ -2,9 +2,14 @@ package dev.zaffre.lookup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +22,7 @@ final class ShardQueue {
     /** The share of the limits that bulk requests may use; the rest is always free for interactive ones. */
     private static final double BULK_SHARE = 0.75;
 
-    private record Entry(StoreRequest request, long submitNanos) {}
+    private record Entry(StoreRequest request, long submitNanos, Set<String> serverIds) {}
 
     private record Permit(Entry entry, long byteCount) {}
 
@@ -39,6 +44,9 @@ final class ShardQueue {
     @GuardedBy("this")
     private long byteCount;
 
+    @GuardedBy("this")
+    private final Multiset<Set<String>> inFlightServerIds = HashMultiset.create();
+
     private final AtomicReference<CompletableFuture<Long>> nextResponse =
             new AtomicReference<>(new CompletableFuture<>());
     private volatile long lastResponseNanos = System.nanoTime();
@@ -49,8 +57,9 @@ final class ShardQueue {
     }
 
     void submitRequest(StoreRequest request) {
+        Entry entry = new Entry(request, System.nanoTime(), request.findServerIds());
         synchronized (this) {
-            (request.isInteractive() ? interactiveEntries : bulkEntries).add(new Entry(request, System.nanoTime()));
+            (request.isInteractive() ? interactiveEntries : bulkEntries).add(entry);
         }
         startRequests();
     }
@@ -101,16 +110,42 @@ final class ShardQueue {
         boolean exceedsLimit =
                 requestCount >= maxRequestCount * share || byteCount + requestBytes > maxByteCount * share;
         if (requestCount > 0 && exceedsLimit) {
+            return entries.element().serverIds().isEmpty() ? null : acquireExtraPermit();
+        }
+        return createPermit(entries.remove());
+    }
+
+    /**
+     * Requests for a failed server of a cluster may hold all permits. A request may therefore exceed the limits, by up to a quarter of
+     * {@code maxRequestCount}, if each one in flight needs a server that it does not.
+     */
+    private synchronized @Nullable Permit acquireExtraPermit() {
+        if (requestCount - maxRequestCount >= Math.ceilDiv(maxRequestCount, 4)) {
             return null;
         }
+        Iterator<Entry> entries = Iterators.concat(interactiveEntries.iterator(), bulkEntries.iterator());
+        while (entries.hasNext()) {
+            Entry entry = entries.next();
+            if (inFlightServerIds.elementSet().stream().noneMatch(entry.serverIds()::containsAll)) {
+                entries.remove();
+                return createPermit(entry);
+            }
+        }
+        return null;
+    }
+
+    private synchronized Permit createPermit(Entry entry) {
+        long requestBytes = entry.request().estimateResponseBytes();
         requestCount++;
-        bulkRequestCount += isBulk ? 1 : 0;
+        bulkRequestCount += entry.request().isInteractive() ? 0 : 1;
         byteCount += requestBytes;
-        return new Permit(entries.remove(), requestBytes);
+        inFlightServerIds.add(entry.serverIds());
+        return new Permit(entry, requestBytes);
     }
 
     private synchronized void releasePermit(Permit permit) {
         requestCount--;
+        inFlightServerIds.remove(permit.entry().serverIds());
         bulkRequestCount -= permit.entry().request().isInteractive() ? 0 : 1;
         byteCount -= permit.byteCount();
     }

@@ -90,7 +90,7 @@ final class StoreRequest {
                 });
     }
 
-    private Set<String> findServerIds() {
+    Set<String> findServerIds() {
         if (!client.source().isClustered()) {
             return Set.of();
         }

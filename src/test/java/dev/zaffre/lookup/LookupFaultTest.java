@@ -310,6 +310,26 @@ class LookupFaultTest {
     }
 
     @Test
+    void aSilentServerLeavesAPermitForTheKeysOfAnother() {
+        store.isClustered = true;
+        store.holdRequests();
+        Map<String, String> settings =
+                Map.of("lookup.max_in_flight_requests", "1", "lookup.timeout", "1h", "lookup.hedge_delay", "1h");
+        try (LookupFixture fixture = new LookupFixture(store, settings);
+                Query blocked = fixture.startQuery(10);
+                Query healthy = fixture.startQuery(10)) {
+            blocked.addKeys(createKeys(-10, 0));
+            store.awaitOpenRequests(1);
+
+            healthy.addKeys(createKeys(0, 10));
+            store.awaitOpenRequests(2);
+            store.listOpenRequests().forEach(Request::answer);
+
+            assertThat(healthy.readRows()).isEqualTo(createExpectedRows("v1", createKeys(0, 10)));
+        }
+    }
+
+    @Test
     void aLongOutageOfOneServerDoesNotFailTheKeysOfAnother() {
         store.isClustered = true;
         store.holdRequests();

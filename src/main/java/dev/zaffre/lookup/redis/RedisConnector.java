@@ -22,6 +22,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -39,6 +41,9 @@ final class RedisConnector implements AutoCloseable {
     /** Reading a cluster's topology waits this long for a silent endpoint, and as long again for any other silent node. */
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** Each retry for a failed node asks for a new connection, which interrupts the requests to all other nodes. */
+    private static final Duration MIN_REPLACEMENT_INTERVAL = Duration.ofMillis(500);
+
     /** An open connection. {@code primaryCheck} is absent for a single server. */
     record Session(
             StatefulConnection<byte[], byte[]> connection,
@@ -49,6 +54,12 @@ final class RedisConnector implements AutoCloseable {
 
     @GuardedBy("this")
     private @Nullable CompletableFuture<Session> connection;
+
+    @GuardedBy("this")
+    private boolean isReplacing;
+
+    @GuardedBy("this")
+    private long openingNanos;
 
     /** The nodes of a cluster when it was last reached. */
     private volatile Partitions topology = new Partitions();
@@ -95,11 +106,19 @@ final class RedisConnector implements AutoCloseable {
 
     synchronized CompletableFuture<Session> getConnection() {
         if (connection == null) {
-            // Opening loads classes and certificates, which an execution thread must not wait for.
-            connection =
-                    CompletableFuture.supplyAsync(opener, BlockingTasks::start).thenCompose(Function.identity());
+            connection = openConnection(0);
         }
         return connection;
+    }
+
+    @GuardedBy("this")
+    private CompletableFuture<Session> openConnection(long delayNanos) {
+        openingNanos = System.nanoTime() + delayNanos;
+        // Opening loads classes and certificates, which an execution thread must not wait for.
+        return CompletableFuture.supplyAsync(
+                        opener,
+                        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, BlockingTasks::start))
+                .thenCompose(Function.identity());
     }
 
     /** Returns the ids of the last known primaries of {@code keys}. */
@@ -111,14 +130,36 @@ final class RedisConnector implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    /** Closes a result of {@link #getConnection}, which fails its other commands, unless it has been replaced. */
+    /**
+     * Closes a result of {@link #getConnection}, which fails its other commands, unless it has been replaced. The connection to a
+     * cluster may work for other nodes, so it stays in use until the opening of its replacement has ended.
+     */
     void discardConnection(CompletableFuture<Session> failedConnection) {
         synchronized (this) {
-            if (!isCurrent(failedConnection)) {
+            if (!isCurrent(failedConnection) || isReplacing) {
+                return;
+            }
+            if (client instanceof RedisClusterClient && failedConnection.state() == Future.State.SUCCESS) {
+                isReplacing = true;
+                CompletableFuture<Session> replacement = openConnection(
+                        Math.max(0, openingNanos + MIN_REPLACEMENT_INTERVAL.toNanos() - System.nanoTime()));
+                var _ = replacement.whenComplete((_, _) -> {
+                    installReplacement(replacement);
+                    closeConnection(failedConnection);
+                });
                 return;
             }
             connection = null;
         }
+        closeConnection(failedConnection);
+    }
+
+    private synchronized void installReplacement(CompletableFuture<Session> replacement) {
+        connection = replacement;
+        isReplacing = false;
+    }
+
+    private static void closeConnection(CompletableFuture<Session> failedConnection) {
         var _ = failedConnection.thenCompose(session -> session.connection().closeAsync());
     }
 

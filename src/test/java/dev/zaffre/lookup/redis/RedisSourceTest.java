@@ -400,6 +400,21 @@ class RedisSourceTest {
     }
 
     @Test
+    void aClusterConnectionServesUntilItsReplacementIsOpen() throws IOException {
+        startCluster(1);
+        startClusterService(servers.getFirst().getUri());
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        try (RedisConnector connector = new RedisConnector(configuration)) {
+            RedisConnector.Session session = connector.getConnection().join();
+            servers.getFirst().pauseProcess();
+
+            connector.discardConnection(connector.getConnection());
+
+            assertThat(connector.getConnection()).isCompletedWithValue(session);
+        }
+    }
+
+    @Test
     void aSilentNodeDoesNotFailTheLookupsOfOtherNodes() throws IOException {
         startCluster(3);
         int ownerIndex = SlotHash.getSlot("p:1") * 3 / SLOT_COUNT;
