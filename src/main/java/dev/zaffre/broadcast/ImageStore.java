@@ -100,7 +100,10 @@ public final class ImageStore implements AutoCloseable {
         inlineImages = new InlineImages(metrics);
         builder = new ImageBuilder(sections, format, throttle, transport.getAddress(), metrics, buildExecutor);
         new SectionServer(transport, sections, metrics.sentBytes()).registerHandlers();
-        Timers.scheduleRepeatedly(backgroundExecutor, EVICTION_INTERVAL, sections::evictIdleSections);
+        Timers.scheduleRepeatedly(
+                backgroundExecutor,
+                EVICTION_INTERVAL,
+                () -> sections.evictIdleSections(directory.toFile().getUsableSpace()));
         Timers.scheduleRepeatedly(
                 archiveExecutor,
                 SAVE_INTERVAL,

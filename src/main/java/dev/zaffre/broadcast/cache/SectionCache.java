@@ -43,6 +43,9 @@ public final class SectionCache implements AutoCloseable {
     /** A child that lags its parent by more than this makes the parent compress the chunks again. */
     private static final long MAX_CACHED_PAYLOAD_BYTES = 64 << 20;
 
+    /** Unused sections are deleted while all take more than the free disk space divided by this. */
+    private static final int FREE_DISK_DIVISOR = 4;
+
     /** Why a section is loaded. */
     public enum Purpose {
         QUERY,
@@ -230,8 +233,9 @@ public final class SectionCache implements AutoCloseable {
     }
 
     /** Applies the limits and ends expired leases. Call it a few times a second. */
-    public synchronized void evictIdleSections() {
+    public synchronized void evictIdleSections(long freeDiskBytes) {
         long nowNanos = System.nanoTime();
+        long diskShareBytes = freeDiskBytes / FREE_DISK_DIVISOR;
         long loadedBytes = getMappedBytes() + getAllocatedBytes();
         long diskBytes = getDiskBytes();
         Set<CachedSection> currentSections = listVersions().findCurrentSections();
@@ -243,11 +247,22 @@ public final class SectionCache implements AutoCloseable {
                 // Its next load has room for a resident copy.
                 var _ = unload(section);
             }
-            if (!section.isIdle(nowNanos)) {
+            // Spill files need the disk more than the late queries of an outdated version, which can build it again.
+            boolean endsRetention =
+                    diskBytes > diskShareBytes && section.id.shared() && !currentSections.contains(section);
+            if (!section.isIdle(
+                    endsRetention
+                            ? nowNanos
+                                    + Math.max(
+                                            0,
+                                            limits.retention()
+                                                    .minus(RELAY_RETENTION)
+                                                    .toNanos())
+                            : nowNanos)) {
                 continue;
             }
             long sectionBytes = section.getLoadedBytes();
-            if (!currentSections.contains(section) || diskBytes > limits.diskBytes()) {
+            if (!currentSections.contains(section) || diskBytes > Math.min(limits.diskBytes(), diskShareBytes)) {
                 remove(section);
                 diskBytes -= computeDiskBytes(section);
                 loadedBytes -= sectionBytes;

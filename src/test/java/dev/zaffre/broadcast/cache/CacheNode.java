@@ -19,14 +19,18 @@ public final class CacheNode implements SectionFormat, AutoCloseable {
     final LongAdder receivedBytes = new LongAdder();
 
     private final MemoryPool pool = new MemoryPool("worker.memory_limit", 1 << 20);
-    private final SectionCache cache;
+    final SectionCache cache;
 
     public CacheNode(Path directory) {
         this(directory, 1 << 30);
     }
 
     CacheNode(Path directory, long memoryLimit) {
-        SectionCache.Limits limits = new SectionCache.Limits(memoryLimit, 0, Duration.ZERO, Duration.ZERO);
+        this(directory, memoryLimit, Duration.ZERO);
+    }
+
+    CacheNode(Path directory, long memoryLimit, Duration retention) {
+        SectionCache.Limits limits = new SectionCache.Limits(memoryLimit, 0, retention, Duration.ZERO);
         cache = new SectionCache(
                 directory, limits, new SectionDownloader(transport, receivedBytes), this, new Throttle(1));
         new SectionServer(transport, cache, sentBytes).registerHandlers();

@@ -9,7 +9,9 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.testing.MappedFiles;
+import dev.zaffre.testing.Polling;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +56,24 @@ class LoadedSectionTest {
                 }))
                 .hasMessageContaining("does not match its checksum");
         assertThat(MappedFiles.listAddresses(directory)).isEmpty();
+    }
+
+    @Test
+    void aShortDiskEndsTheRetentionOfOutdatedVersions() {
+        try (CacheNode node = new CacheNode(directory, SIZE, Duration.ofHours(1))) {
+            for (long version : new long[] {1, 2, 3}) {
+                node.addSection(SectionFile.write(directory, SIZE, target -> {
+                    target.setLong(0, version);
+                    return SIZE;
+                }));
+            }
+            assertThat(node.cache.getDiskBytes()).isEqualTo(3L * SIZE);
+
+            Polling.waitUntil("only the current version is left", () -> {
+                node.cache.evictIdleSections(SIZE);
+                return node.cache.getDiskBytes() == SIZE;
+            });
+        }
     }
 
     private long readAfterDamage(long memoryLimit) {
