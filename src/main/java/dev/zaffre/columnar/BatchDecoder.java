@@ -48,6 +48,7 @@ public final class BatchDecoder {
 
     /** Throws DATA_CORRUPT if the frame differs from what was encoded. Call it on frames from a disk or a socket. */
     public static void verifyChecksum(Buffer frame) {
+        var _ = getCheckedSize(frame);
         verifyChecksum(frame, getChecksum(frame));
     }
 
