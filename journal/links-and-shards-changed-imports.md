@@ -9,8 +9,11 @@
 | `latest -> monday -> /disk` stored each row twice | Only a path without links could hide another | A path is also left out if it resolves through another imported path |
 | With `--on-workers`, two files that differed only in a struct column counted once | Copies were recognized by the converted bytes, which lack that column | The id of such a file includes the id of its source |
 
+A test of these fixes found two more. A plain directory below the link, as in `latest/out/a.parquet`, still hid its value, so each link's own
+target now counts. And an append that was confirmed under the earlier names was stored again when repeated, so a repeat now checks those names too.
+
 Two independent links to one file outside the source still count twice: that is how people enlarge a dataset.
 
 **Cost.** The manifest's header has one more field; it is empty when an earlier release wrote it.
 
-**Tests.** Three cases of `ImportValuesTest`, and `ShardImportTest.filesThatDifferOnlyInAnUnsupportedColumnAreDistinct`.
+**Tests.** Four cases of `ImportValuesTest`, and `ShardImportTest.filesThatDifferOnlyInAnUnsupportedColumnAreDistinct`.

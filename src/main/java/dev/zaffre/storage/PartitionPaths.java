@@ -2,6 +2,7 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
@@ -14,6 +15,7 @@ import dev.zaffre.storage.manifest.SchemaMerger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,14 +41,25 @@ final class PartitionPaths {
             return resolutionSteps.size() == 1;
         }
 
+        /** Returns the directories that the links below the source lead to, outermost first, unless a link names a partition. */
+        List<Path> listPlainLinkTargets() {
+            return Stream.iterate(path, ancestor -> ancestor.resolveSibling(""))
+                    .limit(1 + CharMatcher.is('/').countIn(relativeName))
+                    .filter(link -> Files.isSymbolicLink(link) && !isPartition(String.valueOf(link.getFileName())))
+                    .filter(Files::isDirectory)
+                    .map(PartitionPaths::getRealPath)
+                    .toList()
+                    .reversed();
+        }
+
         /** Returns whether this is only a shortcut to {@code other}, as {@code latest} is to {@code day=3}. */
-        boolean isShortcutTo(Alias other) {
+        boolean isShortcutTo(Alias other, boolean followsEachLink) {
             var values = Partitions.parseValues("/" + relativeName).entrySet();
             var otherValues = Partitions.parseValues("/" + other.relativeName).entrySet();
             return otherValues.containsAll(values)
                     && (otherValues.size() > values.size()
                             || (other.isDirect() && !isDirect())
-                            || resolutionSteps.indexOf(other.resolutionSteps.getFirst()) > 0);
+                            || (followsEachLink && resolutionSteps.indexOf(other.resolutionSteps.getFirst()) > 0));
         }
     }
 
@@ -57,6 +70,11 @@ final class PartitionPaths {
      * leaves out a link to another of them, unless the link has partition values of its own.
      */
     static Map<Path, String> nameFiles(Path directory, List<Path> files) {
+        return nameFiles(directory, files, true);
+    }
+
+    /** Without {@code followsEachLink}, only a file's final target counts. Stored appends may have been identified that way. */
+    static Map<Path, String> nameFiles(Path directory, List<Path> files, boolean followsEachLink) {
         Path realDirectory = getRealPath(directory);
         List<Alias> aliases = files.stream()
                 .map(path -> {
@@ -71,19 +89,25 @@ final class PartitionPaths {
         String prefix = joinDirectories(listTrailingPartitions(resolvePartitionLinks(directory)));
         Map<Path, String> names = new LinkedHashMap<>();
         for (Alias alias : aliases) {
-            if (requireNonNull(aliasesByRealPath.get(alias.realPath())).stream().noneMatch(alias::isShortcutTo)) {
+            if (requireNonNull(aliasesByRealPath.get(alias.realPath())).stream()
+                    .noneMatch(other -> alias.isShortcutTo(other, followsEachLink))) {
                 String name = prefix + alias.relativeName();
-                names.put(alias.path(), alias.isDirect() ? name : getTargetPrefix(alias, name) + name);
+                names.put(alias.path(), alias.isDirect() ? name : getTargetPrefix(alias, name, followsEachLink) + name);
             }
         }
         return names;
     }
 
     /** Returns the partition directories behind the links of {@code alias} for the columns that {@code name} lacks. */
-    private static String getTargetPrefix(Alias alias, String name) {
+    private static String getTargetPrefix(Alias alias, String name, boolean followsEachLink) {
         Set<String> columnNames = Partitions.parseValues("/" + name).keySet();
-        Path target = columnNames.isEmpty() ? alias.realPath() : resolvePartitionLinks(alias.path());
-        return joinDirectories(listTrailingPartitions(target.resolveSibling("")).stream()
+        List<Path> targets = new ArrayList<>(followsEachLink ? alias.listPlainLinkTargets() : List.of());
+        if (columnNames.isEmpty()) {
+            targets.add(alias.realPath().resolveSibling(""));
+        }
+        return joinDirectories(targets.stream()
+                .flatMap(target -> listTrailingPartitions(target).stream())
+                .distinct()
                 .filter(directoryName -> !namesAnyColumn(directoryName, columnNames))
                 .toList());
     }

@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -89,15 +90,22 @@ public final class SourceTable {
             throw SourceDirectory.createEmptySourceError(directory);
         }
         Map<Path, String> relativeNames = PartitionPaths.nameFiles(directory, paths);
-        Function<List<String>, Map<Path, String>> nameFiles = outerPartitions -> Maps.transformValues(
-                relativeNames,
-                relativeName -> name + "/" + PartitionPaths.prependDirectories(outerPartitions, relativeName));
-        Map<Path, String> names = nameFiles.apply(options.outerPartitions());
+        BiFunction<Map<Path, String>, List<String>, Map<Path, String>> nameFiles =
+                (namesByPath, outerPartitions) -> Maps.transformValues(
+                        namesByPath,
+                        relativeName -> name + "/" + PartitionPaths.prependDirectories(outerPartitions, relativeName));
+        Map<Path, String> names = nameFiles.apply(relativeNames, options.outerPartitions());
         List<SourceFile> files = List.copyOf(names.entrySet()).parallelStream()
                 .map(file -> SourceFile.open(file.getKey(), file.getValue()))
                 .toList();
         Map<String, Map<Path, String>> earlierNames = new HashMap<>();
-        options.earlierOuterPartitions().forEach(outer -> earlierNames.put(outer.toString(), nameFiles.apply(outer)));
+        options.earlierOuterPartitions()
+                .forEach(outer -> earlierNames.put(outer.toString(), nameFiles.apply(relativeNames, outer)));
+        if (options.isAppend()) {
+            earlierNames.put(
+                    "final targets",
+                    nameFiles.apply(PartitionPaths.nameFiles(directory, paths, false), options.outerPartitions()));
+        }
         List<Path> legacyPaths = options.legacyPrefixes().isEmpty()
                 ? List.of()
                 : SourceDirectory.listLegacyFiles(source).stream()

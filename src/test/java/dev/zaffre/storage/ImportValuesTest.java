@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -61,8 +62,24 @@ class ImportValuesTest {
     }
 
     @Test
-    void aLinkToAPartitionWithNestedPartitionsHasItsValue() throws IOException {
-        writeFile("export/day=3/hour=4/a.parquet", "SELECT 1 AS v");
+    void anAppendOfLinksKnowsTheFileIdsOfAnEarlierBuild() throws IOException {
+        writeFile("day=3/hour=4/a.parquet", "SELECT 1 AS v");
+        Path source = Files.createDirectory(directory.resolve("recent"));
+        Files.createSymbolicLink(source.resolve("monday"), Path.of("../day=3"));
+        Files.createSymbolicLink(source.resolve("latest"), Path.of("monday"));
+        ImportOptions options = new ImportOptions(List.of(), List.of(), 1, true, List.of(), List.of(), List.of());
+        Path file = directory.resolve("day=3/hour=4/a.parquet");
+
+        assertThat(SourceTable.open("t", source, options).getEarlierFileIds())
+                .containsValue(Set.of(
+                        SourceFile.computeFileId(file, "t/monday/hour=4/a.parquet"),
+                        SourceFile.computeFileId(file, "t/latest/hour=4/a.parquet")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hour=4", "output/hour=4/batch"})
+    void aLinkToAPartitionWithNestedPartitionsHasItsValue(String nestedDirectory) throws IOException {
+        writeFile("export/day=3/" + nestedDirectory + "/a.parquet", "SELECT 1 AS v");
         Files.createSymbolicLink(
                 Files.createDirectory(directory.resolve("recent")).resolve("latest"), Path.of("../export/day=3"));
 
