@@ -181,6 +181,20 @@ SELECT string_agg(k::text, ',') FROM (SELECT k FROM numbers ORDER BY v DESC, k) 
 SELECT v, string_agg(k::text, ',') FILTER (WHERE k <> 2) FROM (SELECT * FROM numbers ORDER BY v, k DESC LIMIT 3) t GROUP BY v
 SELECT string_agg(i::text, ',') FROM generate_series(12, 8, -1) g(i)
 
+-- DISTINCT ON and windows read a derived table in its order
+SELECT DISTINCT ON (k) k, id FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i) ORDER BY k, id DESC) t
+SELECT DISTINCT ON (k) k, id FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i) ORDER BY k, i * 7 % 31 DESC) t ORDER BY k
+SELECT DISTINCT ON (k) k, id FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i) ORDER BY k, id DESC LIMIT 15) t WHERE id < 27
+SELECT id, row_number() OVER w, rank() OVER w, lag(id) OVER w, count(*) OVER w FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i) ORDER BY k, id DESC) t WINDOW w AS (PARTITION BY k)
+WITH u AS (SELECT DISTINCT ON (k) k, id FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i) ORDER BY k, -i) t) SELECT * FROM u UNION ALL SELECT * FROM u
+SELECT n, (SELECT max(id) FROM (SELECT DISTINCT ON (k) id FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i) WHERE i < n ORDER BY k, id DESC) t) u) FROM generate_series(8, 10) s(n)
+
+-- DISTINCT is ordered by an aggregate with FILTER
+SELECT DISTINCT k, count(*) FILTER (WHERE id > 4) AS n FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i)) t GROUP BY k ORDER BY n, k LIMIT 2
+SELECT DISTINCT count(*) FILTER (WHERE id > 4) FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i)) t GROUP BY k ORDER BY 1 DESC NULLS LAST LIMIT 1
+SELECT DISTINCT max(id) FILTER (WHERE id < 9) FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i)) t GROUP BY k ORDER BY max(id) FILTER (WHERE id < 9) DESC LIMIT 2
+SELECT DISTINCT 1 + max(id) FILTER (WHERE id < 9) AS n FROM (SELECT i AS id, i % 3 AS k FROM generate_series(0, 29) g(i)) t GROUP BY k ORDER BY n LIMIT 2
+
 -- Infinite offsets
 SELECT x::text, count(*) OVER (ORDER BY x RANGE 'infinity'::float8 PRECEDING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'infinity' PRECEDING AND 'infinity' FOLLOWING) FROM (VALUES (1::float8), ('infinity'), ('-infinity'), ('NaN'), (NULL)) t(x)
 

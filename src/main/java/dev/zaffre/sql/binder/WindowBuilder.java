@@ -2,6 +2,7 @@ package dev.zaffre.sql.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Streams;
@@ -37,6 +38,15 @@ final class WindowBuilder {
                     .distinct()
                     .sorted(Comparator.comparingInt(ColumnReference::index))
                     .toList();
+        }
+
+        /** Returns the keys of {@code inputOrder} on other columns. A window without keys does not sort, and needs none. */
+        private List<OrderKey> selectTieBreakers(List<OrderKey> inputOrder) {
+            BitSet sortedIds = Relations.findIds(partition);
+            order.forEach(key -> sortedIds.set(key.column().index()));
+            return sortedIds.isEmpty()
+                    ? List.of()
+                    : inputOrder.stream().filter(key -> !sortedIds.get(key.column().index())).toList();
         }
     }
 
@@ -88,17 +98,20 @@ final class WindowBuilder {
         return addCount(keys, WindowCall.Function.ROW_NUMBER, WindowFrame.PARTITION);
     }
 
-    /** Returns {@code input} with the results. */
+    /** Returns {@code input} with the results. Its order breaks the ties of each window's keys. */
     Relation build(Relation input) {
         boolean keepsOrder = results.keySet().stream().allMatch(new Keys(List.of(), List.of())::equals);
         Relation relation = Relations.extend(keepsOrder ? input : Relations.removeOrder(input), arguments);
+        List<OrderKey> inputOrder = Relations.findOrder(input).stream()
+                .filter(key -> !isOuterColumn.test(key.column()))
+                .toList();
 
         for (Keys keys : results.keySet().stream().sorted(EVALUATION_ORDER).toList()) {
             relation = new Window(
                     relation,
                     keys.partition,
                     keys.order,
-                    List.of(),
+                    keys.selectTieBreakers(inputOrder),
                     requireNonNull(results.get(keys)).inverse(),
                     null);
         }

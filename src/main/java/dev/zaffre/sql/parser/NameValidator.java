@@ -2,6 +2,7 @@ package dev.zaffre.sql.parser;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -72,6 +73,8 @@ final class NameValidator extends SqlValidatorImpl {
     private final RewrittenSql source;
     private final ColumnNames columnNames;
     private final MergedColumns mergedColumns;
+    /** The queries whose ORDER BY is being validated. */
+    private final Set<SqlSelect> selectsInOrderValidation = Sets.newIdentityHashSet();
 
     NameValidator(
             CalciteCatalogReader catalogReader,
@@ -238,7 +241,24 @@ final class NameValidator extends SqlValidatorImpl {
             select.setOrderBy(QueryNormalizer.mapList(
                     keys, key -> mapInputOrderKey(key, select, input -> resolveNames(input, select))));
         }
+        selectsInOrderValidation.add(select);
         super.validateOrderList(select);
+        selectsInOrderValidation.remove(select);
+    }
+
+    /**
+     * Under DISTINCT, Calcite looks for a key among the select items without its FILTER clause. So it validates a constant
+     * in place of such a key if that is selected.
+     */
+    @Override
+    public SqlNode expandOrderExpr(SqlSelect select, SqlNode item) {
+        SqlNode expanded = super.expandOrderExpr(select, item);
+        SqlNode key = Direction.getKey(expanded);
+        if (key.getKind() != SqlKind.FILTER || !select.isDistinct() || !selectsInOrderValidation.contains(select)) {
+            return expanded;
+        }
+        List<SqlNode> values = select.getSelectList().stream().map(SqlUtil::stripAs).toList();
+        return GroupingSets.findIndex(values, key) < 0 ? expanded : SqlLiteral.createBoolean(true, key.getParserPosition());
     }
 
     /** Applies {@code mapper} to the expression of an ORDER BY item, unless that is the name of an output column. */
