@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.catalog.CatalogClient;
@@ -60,6 +61,9 @@ final class CatalogPublisher {
     private final TablePins pins;
     private final Holdings holdings;
     private final Set<Long> runningChangeIds = ConcurrentHashMap.newKeySet();
+    /** The changes that may have been committed, although the tables of this coordinator do not show them. */
+    private final Set<Long> undecidedChangeIds = ConcurrentHashMap.newKeySet();
+
     private final ReentrantLock commitLock = new ReentrantLock(true);
 
     CatalogPublisher(
@@ -134,10 +138,24 @@ final class CatalogPublisher {
     /** Aborts the changes that have failed here, and those of the coordinators that have lost their leases. Blocks. */
     void abortAbandonedChanges() {
         CatalogFollower.LoadedVersion version = follower.findLoadedVersion();
-        if (version != null && version.root().openChanges().stream().anyMatch(this::isAbandoned)) {
-            var _ = commitRoot((root, _) ->
-                    Optional.of(root.withoutChanges(this::isAbandoned)).filter(next -> !next.equals(root)));
+        if (!runningChangeIds.containsAll(undecidedChangeIds)
+                || (version != null && version.root().openChanges().stream().anyMatch(this::isAbandoned))) {
+            commitAborts();
         }
+    }
+
+    /** Blocks until each change in doubt is either in the current tables or aborted. Throws BUSY without a quorum. */
+    void resolveUndecidedChanges() {
+        if (!undecidedChangeIds.isEmpty()) {
+            commitAborts();
+        }
+    }
+
+    private void commitAborts() {
+        Set<Long> endedIds = undecidedChangeIds.stream().filter(id -> !runningChangeIds.contains(id)).collect(Collectors.toSet());
+        var _ = commitRoot((root, _) ->
+                Optional.of(root.withoutChanges(this::isAbandoned)).filter(next -> !next.equals(root)));
+        undecidedChangeIds.removeAll(endedIds);
     }
 
     /** Commits the ids of the workers that have joined since the last commit. Blocks. */
@@ -200,6 +218,7 @@ final class CatalogPublisher {
     private boolean commitIfOpen(long changeId, Function<CatalogState, Optional<CatalogState>> update) {
         AtomicBoolean isOpen = new AtomicBoolean();
         boolean isCommitted;
+        undecidedChangeIds.add(changeId);
         try {
             isCommitted = commitRoot((root, _) -> {
                 isOpen.set(root.isOpen(changeId));
@@ -211,6 +230,7 @@ final class CatalogPublisher {
         } catch (ZaffreException e) {
             throw TableAdministration.createInDoubtException(e);
         }
+        undecidedChangeIds.remove(changeId);
         if (!isOpen.get()) {
             throw new ZaffreException(
                     ErrorCode.BUSY,

@@ -125,6 +125,11 @@ final class CoordinatorCatalog implements AutoCloseable {
         return publisher.beginChange();
     }
 
+    /** See {@link CatalogPublisher#resolveUndecidedChanges}. */
+    void resolveUndecidedChanges() {
+        publisher.resolveUndecidedChanges();
+    }
+
     /** Blocks until a drained worker is no longer a voter. */
     void awaitVoterRemoval(String workerId) {
         if (!waitUntil(() -> !node.listVoterIds().contains(workerId))) {

@@ -180,6 +180,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         });
         new BlockingHandlers(transport, executor).register(TableAdministration.LIST_TABLES, (_, _) -> {
             catalog.awaitLease();
+            catalog.resolveUndecidedChanges();
             return listTables();
         });
     }

@@ -2,6 +2,7 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.storage.manifest.NamedRequest;
 import com.google.common.util.concurrent.Striped;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -45,7 +46,7 @@ final class TableWriter {
                 manifest = manifest.withEntries(workerCalls.evacuateFiles(
                                 manifest.entries(), base.getState().drainedWorkerIds()))
                         .withNamedRequests(base.findTable(name)
-                                .map(table -> table.getManifest().namedRequests())
+                                .map(table -> NamedRequest.addLegacyTags(table.getManifest().namedRequests(), table.getManifest().entries().stream().flatMap(entry -> entry.requestIds().stream())))
                                 .orElse(List.of()));
             }
         } while (!change.commitTable(base, name, manifest));

@@ -13,6 +13,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Append;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.manifest.DataFile;
@@ -131,6 +132,25 @@ class UpgradeTest {
                             .isRepeat())
                     .isTrue();
             assertThat(cluster.readTable("t")).hasSize(5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestIdOfThePreviousReleaseIsRefusedAfterItsRowsAreRemoved(boolean replacesTable, @TempDir Path root) throws IOException {
+        Path fixture = Path.of("src/test/resources/appends-format-4").toAbsolutePath();
+        Source other = new Source(fixture.resolve("day=1").toString(), false, 0);
+        Append repeat = new Append("t", new Source(fixture.resolve("day=3").toString(), false, 0), null, "named");
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            var _ = repeatAppend(cluster, fixture.resolve("day=3"), false, "named");
+            if (replacesTable) {
+                cluster.changeTable(WRITER, new TableAdministration.TableChange(TableAdministration.Action.REPLACE, "t", other));
+            } else {
+                cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", other, "true", "other"));
+            }
+
+            assertThat(catchThrowable(() -> cluster.call(WRITER, TableAdministration.APPEND_ROWS, repeat)))
+                    .hasMessageContaining(TableAdministration.DELETED_APPEND_REASON);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.zaffre.storage.manifest;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,6 +23,20 @@ public record NamedRequest(String requestId, String contentId, boolean hasRows, 
                 .skip(Math.max(0, earlierRequests.size() + 1 - MAX_COUNT))
                 .filter(request -> !request.isExpired(epochMillis))
                 .toList();
+    }
+
+    /**
+     * Returns {@code requests}, preceded by one for each of {@code tags} that an earlier release wrote. That release recorded
+     * an append only in its rows and without a time, so the retention starts when those are removed.
+     */
+    public static List<NamedRequest> addLegacyTags(List<NamedRequest> requests, Stream<String> tags) {
+        Set<String> knownIds = requests.stream().map(NamedRequest::requestId).collect(Collectors.toSet());
+        Stream<NamedRequest> legacyRequests = tags.filter(
+                        tag -> !tag.contains(Manifest.REQUEST_ID_SEPARATOR) && !knownIds.contains(tag))
+                .distinct()
+                .limit(Math.max(0, MAX_COUNT - requests.size()))
+                .map(tag -> new NamedRequest(tag, "", true, System.currentTimeMillis()));
+        return Stream.concat(legacyRequests, requests.stream()).toList();
     }
 
     public boolean isExpired(long nowMillis) {
