@@ -1,6 +1,5 @@
 package dev.zaffre.storage;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.catalog.CatalogClient;
@@ -34,6 +33,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,9 +152,11 @@ final class CatalogPublisher {
     }
 
     private void commitAborts() {
-        Set<Long> endedIds = undecidedChangeIds.stream().filter(id -> !runningChangeIds.contains(id)).collect(Collectors.toSet());
-        var _ = commitRoot((root, _) ->
-                Optional.of(root.withoutChanges(this::isAbandoned)).filter(next -> !next.equals(root)));
+        Set<Long> endedIds = undecidedChangeIds.stream()
+                .filter(id -> !runningChangeIds.contains(id))
+                .collect(Collectors.toSet());
+        var _ = commitRoot(
+                (root, _) -> Optional.of(root.withoutChanges(this::isAbandoned)).filter(next -> !next.equals(root)));
         undecidedChangeIds.removeAll(endedIds);
     }
 

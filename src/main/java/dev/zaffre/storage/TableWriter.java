@@ -2,7 +2,6 @@ package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.storage.manifest.NamedRequest;
 import com.google.common.util.concurrent.Striped;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -11,6 +10,7 @@ import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.manifest.CatalogState;
 import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.NamedRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,10 @@ final class TableWriter {
                 manifest = manifest.withEntries(workerCalls.evacuateFiles(
                                 manifest.entries(), base.getState().drainedWorkerIds()))
                         .withNamedRequests(base.findTable(name)
-                                .map(table -> NamedRequest.addLegacyTags(table.getManifest().namedRequests(), table.getManifest().entries().stream().flatMap(entry -> entry.requestIds().stream())))
+                                .map(table -> NamedRequest.addLegacyTags(
+                                        table.getManifest().namedRequests(),
+                                        table.getManifest().entries().stream()
+                                                .flatMap(entry -> entry.requestIds().stream())))
                                 .orElse(List.of()));
             }
         } while (!change.commitTable(base, name, manifest));

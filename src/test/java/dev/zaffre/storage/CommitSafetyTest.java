@@ -97,12 +97,14 @@ class CommitSafetyTest {
         addTable("t", writeSource(1, 1));
         try (Transport client = TestNodes.startTransport("client")) {
             var probe = new CompletableFuture<Response<Empty>>();
-            var change = runUntilProbe(client, probe, TableAdministration.CHANGE_TABLE, new TableChange(Action.DROP, "t", null));
+            var change = runUntilProbe(
+                    client, probe, TableAdministration.CHANGE_TABLE, new TableChange(Action.DROP, "t", null));
             StorageCluster.listWorkerIds(2).forEach(cluster::stopNode);
             probe.complete(Response.of(Empty.INSTANCE));
             assertThatThrownBy(change::join).hasMessageContaining("may take effect");
 
-            var listing = client.connect(cluster.getWriterAddress()).call(TableAdministration.LIST_TABLES, Empty.INSTANCE, TIMEOUT);
+            var listing = client.connect(cluster.getWriterAddress())
+                    .call(TableAdministration.LIST_TABLES, Empty.INSTANCE, TIMEOUT);
 
             assertThat(listing).failsWithin(Duration.ofMillis(500));
             StorageCluster.listWorkerIds(2).forEach(cluster::startWorker);

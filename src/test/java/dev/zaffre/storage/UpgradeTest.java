@@ -137,14 +137,16 @@ class UpgradeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aRequestIdOfThePreviousReleaseIsRefusedAfterItsRowsAreRemoved(boolean replacesTable, @TempDir Path root) throws IOException {
+    void aRequestIdOfThePreviousReleaseIsRefusedAfterItsRowsAreRemoved(boolean replacesTable, @TempDir Path root)
+            throws IOException {
         Path fixture = Path.of("src/test/resources/appends-format-4").toAbsolutePath();
         Source other = new Source(fixture.resolve("day=1").toString(), false, 0);
         Append repeat = new Append("t", new Source(fixture.resolve("day=3").toString(), false, 0), null, "named");
         try (StorageCluster cluster = new StorageCluster(root)) {
             var _ = repeatAppend(cluster, fixture.resolve("day=3"), false, "named");
             if (replacesTable) {
-                cluster.changeTable(WRITER, new TableAdministration.TableChange(TableAdministration.Action.REPLACE, "t", other));
+                cluster.changeTable(
+                        WRITER, new TableAdministration.TableChange(TableAdministration.Action.REPLACE, "t", other));
             } else {
                 cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", other, "true", "other"));
             }

@@ -8,6 +8,7 @@ import io.lettuce.core.RedisURI;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
+import io.lettuce.core.resource.ClientResources;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,8 @@ final class EndpointClusterClient extends RedisClusterClient {
 
     private final Set<RedisURI> endpoints;
 
-    EndpointClusterClient(List<RedisURI> endpoints) {
-        super(null, endpoints);
+    EndpointClusterClient(ClientResources resources, List<RedisURI> endpoints) {
+        super(resources, endpoints);
         this.endpoints = ImmutableSortedSet.copyOf(BY_ADDRESS, endpoints);
     }
 

@@ -30,9 +30,20 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
         values = new byte[fieldNames.size()][];
     }
 
+    /** {@code count} is the reply to HLEN, or the length of a name or value that {@link ReplySizeFilter} has discarded. */
     @Override
-    public void set(long fieldCount) {
-        elementCount = fieldCount;
+    public void set(long count) {
+        if (type == CommandType.HLEN) {
+            elementCount = count;
+            return;
+        }
+        if (type == CommandType.HMGET || (type == CommandType.HGETALL && elementCount % 2 == 1 && fieldIndex >= 0)) {
+            isIncomplete = true;
+            hasRequestedField = true;
+            byteCount += count;
+        }
+        fieldIndex = -1;
+        elementCount++;
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.lettuce.core.cluster.SlotHash;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.resource.ClientResources;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +50,7 @@ final class RedisConnector implements AutoCloseable {
             StatefulConnection<byte[], byte[]> connection,
             @Nullable PrimaryCheck primaryCheck) {}
 
+    private final ClientResources resources = ReplySizeFilter.createClientResources();
     private final AbstractRedisClient client;
     private final Supplier<CompletionStage<Session>> opener;
 
@@ -75,10 +77,13 @@ final class RedisConnector implements AutoCloseable {
                 .sslOptions(sslOptions.build())
                 .build();
         if (configuration.cluster()) {
-            RedisClusterClient clusterClient = new EndpointClusterClient(configuration.endpoints().stream()
-                    .map(endpoint ->
-                            RedisURI.builder(endpoint).withTimeout(NODE_TIMEOUT).build())
-                    .toList());
+            RedisClusterClient clusterClient = new EndpointClusterClient(
+                    resources,
+                    configuration.endpoints().stream()
+                            .map(endpoint -> RedisURI.builder(endpoint)
+                                    .withTimeout(NODE_TIMEOUT)
+                                    .build())
+                            .toList());
             clusterClient.setOptions(ClusterClientOptions.builder(options)
                     .socketOptions(
                             SocketOptions.builder().connectTimeout(NODE_TIMEOUT).build())
@@ -95,7 +100,7 @@ final class RedisConnector implements AutoCloseable {
             RedisURI endpoint = RedisURI.builder(configuration.endpoints().getFirst())
                     .withTimeout(SILENCE_TIMEOUT)
                     .build();
-            RedisClient serverClient = RedisClient.create();
+            RedisClient serverClient = RedisClient.create(resources);
             serverClient.setOptions(options);
             client = serverClient;
             opener = () -> serverClient
@@ -166,6 +171,7 @@ final class RedisConnector implements AutoCloseable {
     @Override
     public void close() {
         client.shutdown(Duration.ZERO, SHUTDOWN_TIMEOUT);
+        var _ = resources.shutdown(0, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @GuardedBy("this")

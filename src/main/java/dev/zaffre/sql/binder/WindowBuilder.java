@@ -2,7 +2,6 @@ package dev.zaffre.sql.binder;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.BitSet;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Streams;
@@ -18,6 +17,7 @@ import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.Direction;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,7 +46,9 @@ final class WindowBuilder {
             order.forEach(key -> sortedIds.set(key.column().index()));
             return sortedIds.isEmpty()
                     ? List.of()
-                    : inputOrder.stream().filter(key -> !sortedIds.get(key.column().index())).toList();
+                    : inputOrder.stream()
+                            .filter(key -> !sortedIds.get(key.column().index()))
+                            .toList();
         }
     }
 

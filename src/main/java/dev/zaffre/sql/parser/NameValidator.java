@@ -257,8 +257,11 @@ final class NameValidator extends SqlValidatorImpl {
         if (key.getKind() != SqlKind.FILTER || !select.isDistinct() || !selectsInOrderValidation.contains(select)) {
             return expanded;
         }
-        List<SqlNode> values = select.getSelectList().stream().map(SqlUtil::stripAs).toList();
-        return GroupingSets.findIndex(values, key) < 0 ? expanded : SqlLiteral.createBoolean(true, key.getParserPosition());
+        List<SqlNode> values =
+                select.getSelectList().stream().map(SqlUtil::stripAs).toList();
+        return GroupingSets.findIndex(values, key) < 0
+                ? expanded
+                : SqlLiteral.createBoolean(true, key.getParserPosition());
     }
 
     /** Applies {@code mapper} to the expression of an ORDER BY item, unless that is the name of an output column. */

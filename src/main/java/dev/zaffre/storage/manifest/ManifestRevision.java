@@ -79,7 +79,9 @@ public final class ManifestRevision {
                 previous.clusteringKey(),
                 previous.isModified() || removedRowCount > 0 || sources.size() > 1,
                 parts,
-                removedRowCount == 0 ? namedRequests : NamedRequest.addLegacyTags(namedRequests, replacedRequestIds.stream()),
+                removedRowCount == 0
+                        ? namedRequests
+                        : NamedRequest.addLegacyTags(namedRequests, replacedRequestIds.stream()),
                 DurationUnits.mergeUnits(Lists.transform(sources, Manifest::durationUnits)),
                 removedRowCount == 0 ? previous.deletedRequestIds() : listDeletedRequestIds(parts),
                 List.copyOf(replacedPartitionColumns));

@@ -1,9 +1,9 @@
 package dev.zaffre.storage.manifest;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
