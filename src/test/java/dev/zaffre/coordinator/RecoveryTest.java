@@ -105,6 +105,17 @@ class RecoveryTest {
         waitUntilWorkersAreIdle();
     }
 
+    @Test
+    @Timeout(60)
+    void aLimitBelowASortEndsAJoinOfTrillionsOfRows() throws IOException {
+        startCluster(Map.of());
+
+        assertThat(QueryRows.fetchAll(client, """
+                SELECT * FROM (SELECT s.sale_id, p.sku, q.product_id FROM sales s JOIN product p ON p.product_id <> s.product_id
+                JOIN product q ON q.product_id <> s.customer_id LIMIT 150000 OFFSET 7) l ORDER BY sku
+                """).stream().distinct()).hasSize(150_000);
+    }
+
     /** The second value, if any, has all rows that the limits of the first can return. */
     static Stream<Arguments> listUnorderedStatements() {
         String sales = "SELECT sale_id, md5(CAST(sale_id AS VARCHAR)) AS hash FROM sales";

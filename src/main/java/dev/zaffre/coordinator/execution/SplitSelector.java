@@ -68,7 +68,11 @@ final class SplitSelector {
             int index = 0;
             for (; index < splits.size() && offset < lastCutOffset; index++) {
                 if (index == rowCounts.size()
-                        && !tryCountRows(scan, listNextSplits(splits, index, lastCutOffset - offset), rowCounts)) {
+                        && !tryCountRows(
+                                scan,
+                                listNextSplits(splits, index, lastCutOffset - offset),
+                                endOffset - offset,
+                                rowCounts)) {
                     return false;
                 }
                 long rowCount = rowCounts.get(index);
@@ -104,8 +108,11 @@ final class SplitSelector {
         return splits.subList(startIndex, endIndex);
     }
 
-    /** Appends to {@code rowCounts} the rows that {@code scan} emits for each of {@code splits}. */
-    private boolean tryCountRows(Fragment scan, List<Split> splits, List<Long> rowCounts) {
+    /**
+     * Appends to {@code rowCounts} the rows that {@code scan} emits for the first of {@code splits}, or for more of them. A count
+     * above {@code neededRowCount} may be too low.
+     */
+    private boolean tryCountRows(Fragment scan, List<Split> splits, long neededRowCount, List<Long> rowCounts) {
         PlanNode step = PinnedLimits.removeTaskLimit(scan);
         while (step instanceof PlanNode.Project project && project.filter() == null) {
             step = project.input();
@@ -117,15 +124,38 @@ final class SplitSelector {
         PlanNode rows = step instanceof PlanNode.Project project
                 ? new PlanNode.Project(project.input(), project.filter(), List.of())
                 : new PlanNode.Project(step, null, List.of());
+        // Only a join that multiplies the rows reaches this limit.
+        long maxRowCount = LongMath.saturatedAdd(
+                Math.max(
+                        neededRowCount,
+                        splits.stream().mapToLong(Split::rowCount).sum()),
+                1);
         Output gather = new Output.Gather(null);
         List<Fragment> countFragments = List.of(
-                new Fragment(0, rows, Fragment.Placement.SOURCE, gather, scan.estimatedInputRowCount(), null),
+                new Fragment(
+                        0,
+                        new PlanNode.Limit(rows, 0, maxRowCount),
+                        Fragment.Placement.SOURCE,
+                        gather,
+                        scan.estimatedInputRowCount(),
+                        null),
                 new Fragment(
                         1, new PlanNode.RemoteSource(List.of(0), List.of()), Fragment.Placement.ROOT, gather, 0, null));
         QueryPlan plan = new QueryPlan(List.of(), List.of(), countFragments, false, 0, 0);
         CountingTarget counts = new CountingTarget();
         if (!runner.test(new LayoutRequest(plan, request.tables(), Map.of(0, splits)), counts)) {
             return false;
+        }
+        if (splits.size() > 1
+                && splits.stream()
+                                .mapToLong(split -> counts.getRowCount(split.id()))
+                                .sum()
+                        >= maxRowCount) {
+            return tryCountRows(
+                    scan,
+                    splits.subList(0, Math.ceilDiv(splits.size(), COUNT_GROWTH_FACTOR)),
+                    neededRowCount,
+                    rowCounts);
         }
         splits.forEach(split -> rowCounts.add(counts.getRowCount(split.id())));
         return true;
