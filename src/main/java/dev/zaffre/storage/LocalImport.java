@@ -161,7 +161,12 @@ public final class LocalImport {
         List.of(coordinators, workers, omittedNodes).forEach(directories::putAll);
         if (Maps.filterKeys(directories, previousNodeIds::contains).values().stream()
                 .anyMatch(directory -> Files.exists(directory.resolve(StorageDirectory.CATALOG_NAME)))) {
-            directories.keySet().removeAll(previousNodeIds);
+            // An interrupted start has added voters that it could not list.
+            List<String> voterIds = Maps.filterKeys(directories, previousNodeIds::contains).values().stream()
+                    .flatMap(directory -> Stream.ofNullable(new CatalogFile(directory).readGroup()))
+                    .flatMap(stored -> stored.group().listVoterIds().stream())
+                    .toList();
+            directories.keySet().removeIf(id -> previousNodeIds.contains(id) || voterIds.contains(id));
             for (StorageDirectory directory : directories.values()) {
                 new CatalogFile(directory).archiveFile();
             }

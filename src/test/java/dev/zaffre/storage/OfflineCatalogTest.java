@@ -24,6 +24,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class OfflineCatalogTest {
     @Test
+    void aStartThatEndedBeforeItListedItsNewVotersCanBeRepeated(@TempDir Path root) {
+        Map<String, Path> listed = Map.of("worker-0", root.resolve("worker-0"));
+        Map<String, Path> workers = Maps.toMap(List.of("worker-0", "worker-1", "worker-2"), root::resolve);
+        DuckDb.writeParquet(root.resolve("data/t.parquet"), "SELECT 1 AS id");
+        new LocalImport(workers, Map.of(), 1).importTables(root.resolve("data"), Set.of());
+
+        assertThat(new LocalImport(workers, Map.of(), 1)
+                        .setPreviousCluster(listed, 1)
+                        .importTables(root.resolve("data"), Set.of()))
+                .isEmpty();
+    }
+
+    @Test
     void aDirectoryThatThePreviousClusterLacksDoesNotUndoARestore(@TempDir Path root) throws IOException {
         Map<String, Path> restored = Map.of("worker-0", root.resolve("worker-0"));
         Map<String, Path> workers = Maps.toMap(List.of("worker-0", "worker-1"), root::resolve);
