@@ -82,7 +82,7 @@ final class ShardImport implements FileImport {
         SourceTable source =
                 SourceTable.open(request.tableName(), nodeDirectory.resolve(request.directory()), request.options());
         try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
-            SourceTable converted = source.convert(staging).withUnsupportedColumnsInIds();
+            SourceTable converted = source.convert(staging).withDistinctIds();
             requireEntriesWithinLimit(converted, request.directory());
             // The coordinator requests the sample when it knows the size of the table.
             Shard shard = new Shard(

@@ -113,11 +113,6 @@ record SourceFile(
                 durationUnits);
     }
 
-    /** Returns this converted file under an id that also depends on the columns that the conversion has left out. */
-    SourceFile withUnsupportedColumnsInId() {
-        return withSalt(index().listColumns().size() < columnNames.size() ? sourceFileId : 0);
-    }
-
     /** Returns the same file under another id, unless {@code salt} is 0. */
     SourceFile withSalt(long salt) {
         DataFile salted =

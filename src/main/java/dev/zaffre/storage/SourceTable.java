@@ -166,11 +166,12 @@ public final class SourceTable {
         }
     }
 
-    SourceTable withUnsupportedColumnsInIds() {
+    /** Returns these converted files under ids that differ whenever their Parquet files do. */
+    SourceTable withDistinctIds() {
         return new SourceTable(
                 name,
                 options,
-                files.stream().map(SourceFile::withUnsupportedColumnsInId).toList(),
+                files.stream().map(file -> file.withSalt(file.sourceFileId())).toList(),
                 earlierFileIds);
     }
 

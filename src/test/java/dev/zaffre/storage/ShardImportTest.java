@@ -102,8 +102,11 @@ class ShardImportTest {
     }
 
     @Test
-    void filesThatDifferOnlyInAnUnsupportedColumnAreDistinct() {
+    void filesThatDifferOnlyBeforeTheirConversionAreDistinct() {
         for (int index = 0; index < 3; index++) {
+            DuckDb.writeParquet(
+                    getShardDirectory(index).resolve("time.parquet"),
+                    "SELECT '2026-01-01 00:00:00.00000000%d'::TIMESTAMP_NS AS moment".formatted(index % 2));
             DuckDb.writeParquet(
                     getShardDirectory(index).resolve("extra.parquet"),
                     "SELECT -1 AS id, {'host': %d} AS payload".formatted(index % 2));
@@ -111,7 +114,7 @@ class ShardImportTest {
 
         cluster.changeTable(WRITER, IMPORT);
 
-        assertThat(listSplits()).hasSize(FILE_COUNT + 2);
+        assertThat(listSplits()).hasSize(FILE_COUNT + 4);
     }
 
     private Path getShardDirectory(int workerIndex) {
