@@ -8,9 +8,9 @@ changed, it failed with `WORKER_LOST` although no worker was lost.
 **Fix.** If lookups cannot change which rows an unordered export has, its hashes omit their columns (`LookupColumns`). Lookups are
 read-committed, so either value is right. Such an export now also survives a worker's loss after a change.
 
-**Still open.** With an inner join, a filter on lookup values or a limit, the export is suspended only after others have waited for 10 s, and
-may then fail after a change. Never suspending it would let one idle client block a full cluster for 30 minutes.
+**Second fix.** With an inner join, a filter on lookup values or a limit, the export was still suspended after others had waited for 10 s, and
+could then fail after a change. Once it has delivered rows, it is now never suspended: an admitted query must not fail for the memory of others.
 
-**Cost.** One more field in a plan. Queries wait 10 s instead of 1 s for the memory of those other exports.
+**Cost.** One more field in a plan. If idle exports of that kind fill the workers, admitted queries wait until one is read, deleted or expired, and new ones get `BUSY`.
 
-**Tests.** `SpoolTargetTest.anExportResumesAlthoughItsLookupValuesHaveChanged` and `anExportThatLookupsFilterIsSuspendedOnlyOnceQueriesAreRefused`.
+**Tests.** `SpoolTargetTest.anExportResumesAlthoughItsLookupValuesHaveChanged` and `anExportThatLookupsFilterIsNotSuspended`.

@@ -47,11 +47,6 @@ final class MemoryShortage {
         return System.nanoTime() - suspendingSortsUntilNanos < 0;
     }
 
-    /** Returns whether the shortage has lasted so long that even exports that resume only with unchanged lookup rows should yield. */
-    boolean isRefusingQueries() {
-        return refusedFlows.asMap().containsValue(true);
-    }
-
     /** Throws BUSY during a shortage. */
     void checkCapacity(Workload workload) {
         if (refusedFlows.getIfPresent(createFlowKey(workload)) != null) {

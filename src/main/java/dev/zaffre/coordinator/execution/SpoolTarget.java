@@ -359,7 +359,6 @@ final class SpoolTarget implements ResultTarget {
             return memoryShortage.requiresSuspension()
                     && (sequences.hasRepeatableRows()
                             || (canResume() && memoryShortage.requiresSortSuspension())
-                            || (sequences.hasRepeatableOrder() && memoryShortage.isRefusingQueries())
                             || writer.tryReset());
         }
 

@@ -323,7 +323,7 @@ class SpoolTargetTest {
     }
 
     @Example
-    void anExportThatLookupsFilterIsSuspendedOnlyOnceQueriesAreRefused() {
+    void anExportThatLookupsFilterIsNotSuspended() {
         MemoryShortage shortage = new MemoryShortage();
         List<FrameSink> sinks = Stream.of("INNER", "LEFT")
                 .map(type -> SortBoundariesTest.createPlan(LOOKUP_EXPORT.formatted(type), "merge"))
@@ -333,14 +333,10 @@ class SpoolTargetTest {
         writer.blocker = new CompletableFuture<>();
 
         Polling.waitUntil("the left join is suspended", () -> {
-            shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(5), false);
+            shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(11), false);
             return isSuspended(sinks.getLast());
         });
         assertThat(isSuspended(sinks.getFirst())).isFalse();
-        Polling.waitUntil("the inner join is suspended", () -> {
-            shortage.recordRejection(Workload.SYSTEM, Duration.ofSeconds(11), false);
-            return isSuspended(sinks.getFirst());
-        });
     }
 
     private SpoolTarget createTarget(String sql) {
