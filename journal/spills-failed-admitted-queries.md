@@ -21,6 +21,14 @@ If unrepeatable results alone fill a limit, one of them is still restarted and m
 aggregations and windows over lookups or floating-point sums. If two of them have delivered rows, and each needs more of a full limit, a worker can
 only exceed the limit, let both wait forever, or restart one. Each breaks a promise. Admission cannot exclude that state, because the need depends on rows
 that have not been read; it would have to admit one such query at a time, where the workload has up to 20 exports with lookups.
-This is an argument, and no attempt was built. `SpillSpaceTest` has the expected failure.
+`SpillSpaceTest` has the expected failure.
+
+**Reproduction.** Two workers with `worker.memory_limit=48MB`, `execution.spill_limit=64MB` and `spool.disk_limit=4MB` ran eight queries over 600,000 rows,
+all with floating-point sums and `random()`: two sorts, two windows, and four unions of a small and a large aggregation. At least two unions failed with
+`WORKER_LOST` after a first page of 100 rows: their second branch grows after the first has delivered. No plain sort, window or aggregation failed in any run.
+
+**A failed attempt.** Above a fraction of the spill limit, such a query paused for up to 30 s at a time while an older one held space.
+With a fraction of 50%, one of the four unions still failed; with 15%, on busier cores, all four did. A paused query keeps what it holds, and whether
+memory or spill space ended those attempts was not determined. The change was dropped. Delaying the first row until every branch has read its input is untried.
 
 **Tests.** `SpillSpaceTest`, `MemoryArbiterTest.aQueryThatIsNotRestartableTakesTheMemoryOfAnother`.
