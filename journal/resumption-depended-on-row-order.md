@@ -33,8 +33,14 @@ table of 1.2M rows, with a coordinator and two workers on three cores, as the me
 | `row_number()` with ties only | 193 | 356 |
 | A filter above the limit of a filtered scan | 113 | 226 |
 
-**Still open.** Steps above an unordered limit whose input is an aggregation, a lookup join, another filtered limit, or a window or partitioned join
-without an added sort. No fix was tried; a sort there would bring back the failures of added sorts. If the coordinator's disk is full, it drops
+**Limits of aggregations.** If more than projections follow such a limit, its groups are now sorted first. A filter above `DISTINCT ... LIMIT 500000`
+failed after a worker was killed, and now returns its 428,572 distinct rows. The cost of the sort was not measured.
+
+**Scalar subqueries.** A generated statement of the independent test of the core did not resume. `RepeatableValues` rejected the `ANY_VALUE` of
+a scalar subquery, although it is read only for groups of one row. It now accepts it.
+
+**Still open.** Steps above an unordered limit whose input is a lookup join, another filtered limit, or an aggregation, window or partitioned join
+without an added sort. A sort cannot make lookups repeatable, and in a union it [failed streamed results](added-sort-failed-streamed-results.md). If the coordinator's disk is full, it drops
 the fingerprints, and only the earlier order resumes.
 
 **Tests.** `SpoolTargetTest.shuffledAttemptsSpoolEachDuplicateOnce`, `RecoveryTest.aPartlyDeliveredUnorderedResultResumes`, `SortBoundariesTest`.

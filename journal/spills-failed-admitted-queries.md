@@ -24,7 +24,7 @@ that have not been read; it would have to admit one such query at a time, where 
 `SpillSpaceTest` has the expected failure.
 
 **Reproduction.** Two workers with `worker.memory_limit=48MB`, `execution.spill_limit=64MB` and `spool.disk_limit=4MB` ran eight queries over 600,000 rows,
-all with floating-point sums and `random()`: two sorts, two windows, and four unions of a small and a large aggregation. At least two unions failed with
+all with floating-point sums and `random()`: two sorts, two windows, and four unions of a small and a large aggregation. Up to all four unions failed with
 `WORKER_LOST` after a first page of 100 rows: their second branch grows after the first has delivered. No plain sort, window or aggregation failed in any run.
 
 **A failed attempt.** Above a fraction of the spill limit, such a query paused for up to 30 s at a time while an older one held space.

@@ -61,12 +61,12 @@ record RepeatableValues(QueryPlan plan) {
                     PlanNode.RankFilter _ -> true;
             case PlanNode.RandomColumn random -> random.seed() != 0;
             case PlanNode.Sort _, PlanNode.Limit _ -> hasTotalOrder(step);
+            // A plan reads ANY_VALUE only for groups with one distinct value.
             case PlanNode.Aggregate aggregate ->
                 aggregate.getOutputTypes().stream().noneMatch(Types::isApproximate)
                         && aggregate.calls().stream()
                                 .map(AggregateCall::function)
-                                .noneMatch(function -> function == AggregateCall.Function.ANY_VALUE
-                                        || function == AggregateCall.Function.POWER_SUMS);
+                                .noneMatch(function -> function == AggregateCall.Function.POWER_SUMS);
             case PlanNode.Window window ->
                 window.calls().stream().noneMatch(RepeatableValues::isFloatingPointSum)
                         && (!WindowTies.dependsOnTieOrder(window) || hasTotalOrder(window));

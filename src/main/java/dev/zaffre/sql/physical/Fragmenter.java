@@ -96,6 +96,7 @@ public final class Fragmenter {
 
     /** Returns the plan that emits {@code outputs} of {@code root} under {@code names}. Call it once. */
     public QueryPlan createPlan(Relation root, List<ColumnReference> outputs, List<String> names) {
+        builder.innerLimits.addAll(RepeatableOrder.listInnerLimits(root, /* hasConsumer= */ false));
         QueryPlan plan = RepeatableOrder.breakWindowTies(
                 buildPlan(root, plan(root, outputs).select(outputs), names));
         return options.addsSorts() ? RepeatableOrder.sortSubqueries(plan) : plan;

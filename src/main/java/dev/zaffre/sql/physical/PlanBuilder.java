@@ -2,6 +2,7 @@ package dev.zaffre.sql.physical;
 
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Fragment;
@@ -10,10 +11,12 @@ import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Snapshot;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Collects the fragments and images of one {@link QueryPlan}. */
 final class PlanBuilder {
     private static final int MAX_FRAGMENT_COUNT = 1_000;
+
+    /** The result of {@link RepeatableOrder#listInnerLimits}. Shared with nested plans. */
+    final Set<Relation> innerLimits;
 
     private final List<Fragment> fragments = new ArrayList<>();
     private final List<ImageSpec> images = new ArrayList<>();
@@ -40,11 +46,13 @@ final class PlanBuilder {
 
     PlanBuilder() {
         counts = new PartCounts();
+        innerLimits = Sets.newIdentityHashSet();
         outermost = this;
     }
 
     private PlanBuilder(PlanBuilder outermost) {
         counts = outermost.counts;
+        innerLimits = outermost.innerLimits;
         this.outermost = outermost;
     }
 

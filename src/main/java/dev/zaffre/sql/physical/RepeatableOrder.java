@@ -11,6 +11,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.plan.WindowTies;
+import dev.zaffre.sql.logical.Relation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -34,19 +35,43 @@ final class RepeatableOrder {
 
     /**
      * Merges the tasks of a partitioned window or join, so that a limit takes the same {@code rows} in every attempt. There are
-     * an estimated {@code rowCount} of them.
+     * an estimated {@code rowCount} of them. With {@code isInnerLimit}, it also merges the tasks of an aggregation.
      */
-    static RowStream mergePartitions(PlanBuilder builder, RowStream rows, double rowCount) {
+    static RowStream mergePartitions(PlanBuilder builder, RowStream rows, double rowCount, boolean isInnerLimit) {
         if (rowCount <= MIN_ROW_COUNT
                 || rowCount > MAX_ROW_COUNT
                 || rows.layout().isEmpty()
                 || rows.chains().size() > 1
-                || !needsMerge(rows.chains().getFirst())) {
+                || !needsMerge(rows.chains().getFirst(), isInnerLimit)) {
             return rows;
         }
         PlanNode.Sort sort = createSort(rows.chains().getFirst().node(), List.of());
         return builder.exchange(
                 rows.append(_ -> sort, rows.layout()), new Output.Merge(sort.order()), Placement.ROOT, rowCount);
+    }
+
+    /**
+     * Returns the limits whose rows reach the result through more than projections; {@code hasConsumer} tells whether those of
+     * {@code relation} do. It omits unions, where an added sort could fail after another branch has delivered rows.
+     */
+    static List<Relation> listInnerLimits(Relation relation, boolean hasConsumer) {
+        List<Relation> inputs = switch (relation) {
+            case Relation.Extend extend -> List.of(extend.input());
+            case Relation.Filter filter -> List.of(filter.input());
+            case Relation.Sort sort -> List.of(sort.input());
+            case Relation.Window window -> List.of(window.input());
+            case Relation.Aggregate aggregate when !aggregate.keys().isEmpty() -> List.of(aggregate.input());
+            case Relation.Join join -> List.of(join.left(), join.right());
+            default -> List.of();
+        };
+        List<Relation> limits = new ArrayList<>();
+        if (hasConsumer && relation instanceof Relation.Sort sort && sort.dropsRows()) {
+            limits.add(sort);
+        }
+        for (Relation input : inputs) {
+            limits.addAll(listInnerLimits(input, hasConsumer || !(relation instanceof Relation.Extend)));
+        }
+        return limits;
     }
 
     /** Returns {@code plan} with further keys in the sorts of those partitioned windows whose values depend on the order of ties. */
@@ -87,7 +112,10 @@ final class RepeatableOrder {
         return PlanChains.replaceInput(step, breakTies(input, needsTotalOrder || dependsOnTies));
     }
 
-    private static boolean needsMerge(RowStream.Chain chain) {
+    private static boolean needsMerge(RowStream.Chain chain, boolean isInnerLimit) {
+        if (isInnerLimit && chain.node().listSteps().stream().anyMatch(PlanNode.Aggregate.class::isInstance)) {
+            return true;
+        }
         return chain.placement() == Placement.PARTITIONED
                 && chain.node().listSteps().stream()
                         .anyMatch(step -> step instanceof PlanNode.Window || step instanceof PlanNode.PartitionedJoin);

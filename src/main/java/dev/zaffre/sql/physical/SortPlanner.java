@@ -37,7 +37,10 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
         if (sort.order().isEmpty()) {
             RowStream rows = fragmenter.options.addsSorts() && rowCount > RepeatableOrder.MIN_ROW_COUNT
                     ? RepeatableOrder.mergePartitions(
-                            fragmenter.builder, input, fragmenter.estimator.estimateRowCount(sort.input()))
+                            fragmenter.builder,
+                            input,
+                            fragmenter.estimator.estimateRowCount(sort.input()),
+                            fragmenter.builder.innerLimits.contains(sort))
                     : input;
             return applyLimit(rows.hasOneTask() ? rows : gatherLimited(rows, rowCount));
         }

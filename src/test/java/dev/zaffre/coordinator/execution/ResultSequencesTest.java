@@ -43,9 +43,31 @@ class ResultSequencesTest {
     }
 
     @Test
+    void aScalarSubqueryThatCountsItsRowsResumes() {
+        assertResumes("""
+                SELECT sale_id, (SELECT max(p.product_id) FROM product p WHERE p.product_id = s.store_id HAVING count(*) < 2)
+                FROM sales s""");
+        assertResumes("SELECT sale_id, (SELECT t.store_id FROM sales t WHERE t.customer_id = s.sale_id) FROM sales s");
+    }
+
+    @Test
+    void theLastLimitOfAnAggregationNeedsNoAddedSort() {
+        QueryPlan plan = SortBoundariesTest.createPlan("SELECT DISTINCT customer_id FROM sales LIMIT 900000", "merge");
+
+        assertThat(plan.fragments()).noneMatch(fragment -> fragment.output() instanceof Output.Merge);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "Another attempt may pass other groups through the limit",
             withExceptions = AssertionError.class)
+    void aFilteredLimitOfAnAggregationResumesInAUnion() {
+        assertResumes("""
+                SELECT * FROM (SELECT DISTINCT customer_id FROM sales LIMIT 900000) s WHERE customer_id % 7 > 0
+                UNION ALL SELECT sale_id FROM sales""");
+    }
+
+    @Test
     void aFilterAboveTheLimitOfAnAggregationResumes() {
         assertResumes(
                 "SELECT * FROM (SELECT DISTINCT customer_id FROM sales LIMIT 900000) s WHERE customer_id % 7 > 0");
