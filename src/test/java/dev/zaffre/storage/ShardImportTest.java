@@ -83,7 +83,13 @@ class ShardImportTest {
                 "every file has two holders",
                 () -> listSplits().stream()
                         .allMatch(split -> getHolderIndexes(split).size() == 2));
-        assertThat(splits).flatExtracting(this::getHolderIndexes).allMatch(index -> Math.abs(index - 10) <= 3);
+        assertThat(splits)
+                .extracting(this::getHolderIndexes)
+                .zipSatisfy(
+                        List.of(8, 12, 9, 11),
+                        (indexes, remainingIndex) -> assertThat(indexes)
+                                .contains(remainingIndex)
+                                .allMatch(index -> index != 10 && Math.abs(index - remainingIndex) <= 2));
         assertThat(readIds()).hasSize(FILE_COUNT);
     }
 
