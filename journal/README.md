@@ -23,13 +23,18 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A case-insensitive regular expression never ended](regex-case-folding-hang.md)
 - [A change committed files that no worker had](commit-without-live-copies.md)
 - [A change ignored a worker that no commit had recorded](first-change-ignores-absent-worker.md)
+- [A clustered import expanded dictionary strings without a limit](clustered-import-exceeded-memory.md)
 - [A cold cluster admitted queries that then timed out](cold-cluster-admitted-too-much.md)
 - [A command waited a day for a silent coordinator](silent-coordinator-blocks-command.md)
+- [A coordinator's stalled disk went unnoticed](coordinator-disk-stall.md)
 - [A damaged copy stayed in service after a repair had failed on it](damaged-repair-source.md)
 - [A deleted `images/` failed joins until a restart](deleted-scratch-directory.md)
 - [A dimension that returned to an earlier version had no images](dimension-rollback-had-no-images.md)
+- [A disk of a tested backup outvoted the intact voters](tested-backup-outvoted-intact-voters.md)
 - [A drain never committed while appends continued](drain-starved-by-appends.md)
 - [A drain succeeded for a stopped worker with a file's last copy](drain-ignores-stopped-substitute.md)
+- [A drain waited for idle queries](drain-waited-for-idle-queries.md)
+- [A duplicate id displaced a worker that was cut off from another](duplicate-id-displaced-cut-off-worker.md)
 - [A failed allocation silenced a connection](failed-allocation-silenced-link.md)
 - [A failed export emptied the earlier file](failed-export-emptied-the-earlier-file.md)
 - [A failed optional spill dropped an idle export](failed-optional-spill.md)
@@ -38,25 +43,34 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A join to a looked-up column was planned as a cross join](cross-join-before-lookup.md)
 - [A join with long strings exceeded memory](join-with-long-strings-exceeded-memory.md)
 - [A large file index stopped an upgraded worker](large-index-blocks-upgrade.md)
+- [A leftover directory undid a restore](leftover-directory-undid-restore.md)
+- [A limit below a sort counted the whole output of a join](pinned-limit-counted-whole-join.md)
+- [A list of UUIDs matched no text](uuid-parameter-text.md)
 - [A local cluster ignored `--replicas`, forgot drains and left nodes running](local-cluster-lost-its-state.md)
 - [A locale that was not installed changed text](uninstalled-locale-changed-text.md)
 - [A lookup table hid a confirmed table](stored-table-hidden-by-lookup-table.md)
 - [A nearly full worker blocked the repair and the drain of another](full-worker-blocks-repair.md)
+- [A nested reference to a correlated WITH query drew other random values](correlated-with-query-drew-again.md)
 - [A node with a failed or full disk kept its files and its vote](failed-disk-stays-healthy.md)
 - [A node's warm-up blocked table changes](warm-up-blocked-changes.md)
+- [A parameter lost its offset beside a computed instant](instants-in-every-expression.md)
 - [A parameter lost its offset beside an instant of a derived table](instant-of-derived-table.md)
 - [A partitioned join after a top-N lost its order](top-n-order-after-partitioned-join.md)
 - [A pause within a raised lease timeout failed a query](pause-within-raised-lease-timeout.md)
 - [A paused coordinator blocked a TLS client for three minutes](client-tls-handshake-timeout.md)
 - [A pivot exhausted the heap of every worker](operator-heap.md)
 - [A prepared statement outlived its table](prepared-statement-after-table-change.md)
+- [A query survived only one fault of a link to the lookup store](second-store-link-fault.md)
 - [A random sample inside a correlated subquery was refused or drawn again](random-sample-in-correlated-subquery.md)
 - [A reclaimed image page gave a wrong answer](reclaimed-image-page.md)
+- [A recovery counted an empty disk as intact](recovery-counted-an-empty-disk.md)
 - [A recovery lost confirmed changes](recovery-lost-confirmed-changes.md)
+- [A removed Redis Cluster node supplied a worker's topology](removed-redis-node-supplied-topology.md)
 - [A repeated `cluster start` undid table commands](cluster-start-undid-table-commands.md)
 - [A repeated append changed rows after a delete and a drain](repeated-append-after-delete-and-drain.md)
 - [A repeated append was stored twice after a new column or a drain](repeated-append-stored-twice.md)
 - [A replacement during a restart lowered the replica count](absent-worker-lowers-replica-count.md)
+- [A request id of an earlier release restored deleted rows](request-ids-of-an-earlier-release.md)
 - [A restarted node found its port taken](ephemeral-port-collision.md)
 - [A restarted node lacked the secret, and `cluster.json` became readable](restarted-node-lacked-the-secret.md)
 - [A restarted worker did not wait for a disconnected coordinator](restarted-worker-deleted-needed-files.md)
@@ -66,36 +80,47 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A rolling upgrade stored rows twice](mixed-release-changes.md)
 - [A rounded quotient made a date one day early](rounded-interval-factor.md)
 - [A running worker does not restore deleted metadata](emptied-worker-keeps-no-manifests.md)
+- [A scalar subquery could not read a query two levels out](scalar-subquery-two-levels-out.md)
 - [A second cluster was founded by accident](second-cluster-founded-by-accident.md)
 - [A short regular expression exhausted the heap](regex-size.md)
 - [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
 - [A string filter made a lookup join UNSUPPORTED](string-filter-scanned-lookup-table.md)
+- [A subquery's alias hid the columns of an outer table](shadowed-table-alias.md)
 - [A substitute with the last copy was drained](drain-ignored-hung-substitute.md)
+- [A suspended export failed when a profile changed](suspended-lookup-export-failed.md)
 - [A suspended sort lost its space to younger queries](suspended-sort-lost-its-space.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)
 - [A truncated page looked complete](truncated-http-pages.md)
+- [A voter of a tested backup stopped the running cluster](voter-of-a-copy-stopped-statements.md)
 - [A wide import exceeded `node.memory`](wide-import-exceeded-node-memory.md)
 - [A worker that was added to a backup replaced the running catalog](added-voter-of-a-copy-replaced-catalog.md)
 - [A worker that was cut off from its peers delayed deletes and failed queries](worker-cut-off-from-peers.md)
 - [A worker without free inodes blocked a repair](worker-without-inodes-blocks-repair.md)
 - [ADBC listed no tables](adbc-listed-no-tables.md)
+- [ALL compared every pair of rows](all-compared-every-pair.md)
+- [Absent keys enlarged the pipelines of wide Redis rows](absent-keys-enlarged-pipelines.md)
 - [Added sorts blocked a client that read several results in turn](added-sorts-blocked-open-results.md)
 - [Admitted queries failed because others spilled](spills-failed-admitted-queries.md)
 - [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)
 - [An append just after an unmount wrote below the mount point](append-after-unmount.md)
+- [An append with a hidden file was stored again after an upgrade](repeated-append-with-hidden-file.md)
 - [An import of many wide files ended its worker](many-wide-files-end-worker.md)
 - [An import omitted the extra file of an absent worker](absent-worker-extra-file-omitted.md)
 - [An import that filled the disks disabled the catalog](full-disks-disable-catalog.md)
 - [An import that uses the last inodes disables changes](import-exhausts-inodes.md)
 - [An inferred PostgreSQL parameter became a DOUBLE](inferred-parameter-became-double.md)
 - [An infinite bound was not a valid numeric](non-finite-numeric-parameter.md)
+- [An interrupted `cluster start` with more workers could not be repeated](interrupted-start-archived-voters.md)
+- [An oversized Redis field failed the lookups of other queries](oversized-redis-field-stalled-other-queries.md)
+- [Arrays that drivers inline were refused](inlined-arrays.md)
 - [Bound values changed on their way to the planner](bound-values-changed.md)
 - [Checks that had become weaker](relaxed-checks.md)
 - [Constant group keys, and `count(DISTINCT t.*)`](group-key-and-distinct-row-answers.md)
 - [Cost of the fixes](cost-of-the-fixes.md)
 - [Documented wrong values of Flight JDBC and CSV](ambiguous-client-values.md)
 - [EXPLAIN ANALYZE of a LIMIT failed beside a worker with slow links](explain-analyze-of-an-unstarted-worker.md)
+- [Each query through asyncpg's pool failed](asyncpg-pool-reset.md)
 - [Each subquery took a thread](thread-for-each-subquery.md)
 - [Eight small faults of the protocols and the shell](protocol-and-shell-cases.md)
 - [Errors of deleted queries exhausted the heap](deleted-query-errors-exhausted-heap.md)
@@ -104,11 +129,13 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Files that were written during a rack's outage stayed in one rack](files-stay-in-one-rack.md)
 - [Flight JDBC numbers changed across functions and derived tables](flight-whole-number-in-nested-division.md)
 - [Flight connections could not detect a vanished peer](flight-keepalive.md)
+- [Four layouts of source files gave NULL partition values, duplicate rows or missing rows](links-and-shards-changed-imports.md)
 - [Half-open Redis connections failed a query](half-open-redis-connections.md)
 - [Idle sorts blocked large queries](idle-sorts-blocked-large-queries.md)
 - [Imports dropped, invented or changed values](imports-change-values.md)
 - [In an outage of the lookup store, queries took minutes to fail](lookup-outage-failed-queries-late.md)
 - [Joins outlasted the outage limit in a partition](joins-outlasted-outage-limit.md)
+- [Keyset pagination over an instant skipped or repeated rows](instant-result-described-as-timestamp.md)
 - [Large Redis hashes ended workers](large-redis-hashes.md)
 - [Large `IN` and `EXISTS` were not partitioned](existence-joins-were-not-partitioned.md)
 - [Large lookup rows exceeded the memory limit](large-lookup-rows.md)
@@ -128,16 +155,24 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [One large string ended a worker and then its replica](large-string-heap.md)
 - [One lost manifest prevented `cluster start`](missing-manifest-blocked-cluster-start.md)
 - [One manifest made every table unreadable](unloadable-manifest-disabled-cluster.md)
+- [One parameter met both a local column and the clock](clock-as-default-of-column.md)
 - [One query ended worker after worker](query-ended-worker-after-worker.md)
+- [One query with many joins ended a worker](join-heap-arrays.md)
 - [One silent Redis node or one cut-off worker failed lookups](lookups-failed-by-one-node.md)
 - [One stalled disk blocked queries and changes](stalled-disk-blocks-cluster.md)
 - [One worker's damaged files failed queries](damaged-disk-fails-queries.md)
+- [Outdated images filled the workers' disks](outdated-images-filled-disk.md)
+- [Overload alone failed queries that waited for an image](suspected-builder-failed-queries.md)
+- [Overwriting a source file during its import crashed the node](overwritten-source-crashed-node.md)
 - [Planning one statement exhausted the heap](planning-exhausted-heap.md)
+- [PostgreSQL clients that read wide rows were reset](postgres-wide-rows-reset-readers.md)
 - [Prepared statements and Flight uploads exhausted the heap](client-heap.md)
 - [Regressions of the import fixes](import-fix-regressions.md)
+- [Resumption depended on the order of rows](resumption-depended-on-row-order.md)
 - [Rewriting a long catalog query allocated too much](catalog-query-allocation.md)
 - [Signing out of the page while offline left the SQL visible](offline-sign-out.md)
 - [Slow disks prevented every election](slow-disks-prevented-elections.md)
+- [Stored invalid UTF-8 merged distinct strings](invalid-utf8-merged-strings.md)
 - [Subqueries in PARTITION BY, and those that read a column of USING, were refused](refused-subquery-forms.md)
 - [Subquery images exceeded worker memory](subquery-images-exceeded-worker-memory.md)
 - [The end of a result was cut at shutdown](unsent-result-bytes.md)
@@ -156,19 +191,25 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Unordered results did not resume](unordered-results-did-not-resume.md)
 - [Unread Flight streams held unlimited memory](unread-flight-streams.md)
 - [Upgraded tables trusted footer bounds, and lost a partition column](upgraded-parquet-copies.md)
+- [Valid parameters and startup options were refused](needless-refusals-of-clients.md)
 - [Values beside the PostgreSQL fixes differed or were refused](merged-columns-constant-keys-and-interval-factors.md)
 - [Values outside their type survived an upgrade](upgraded-values-outside-their-type.md)
 - [Values outside their type were imported](values-outside-their-type.md)
 - [Values that differed from PostgreSQL](values-that-differed-from-postgresql.md)
+- [Voters stay fenced after an interrupted recovery](interrupted-recovery-keeps-fence.md)
+- [Waiting queries outlasted the outage limit in a partition](waiting-queries-outlasted-partition.md)
 - [Wide rows failed a PostgreSQL query](wide-rows-failed-streams.md)
 - [Zone abbreviations, and infinite timestamps in other units](zone-abbreviations-and-infinite-timestamps.md)
 - [`--state-dir` addressed another cluster](state-directory-addressed-another-cluster.md)
+- [`DISTINCT ON` and windows ignored the order of a derived table](windows-ignored-the-order-of-a-derived-table.md)
+- [`DISTINCT` could not be ordered by an aggregate with `FILTER`](distinct-ordered-by-a-filtered-aggregate.md)
 - [`cluster restart-node` founded a second cluster](restarted-node-founded-second-cluster.md)
 - [`cluster start` discarded confirmed changes](cluster-start-discarded-confirmed-changes.md)
 - [`cluster start` replaced a table with an undecodable manifest](cluster-start-stored-undecodable-manifest.md)
 - [`cluster start` with fewer workers omitted the last copy of a file](cluster-start-omitted-last-copy.md)
 - [`date_trunc(?, t)` failed after several executions](described-constant-parameter.md)
 - [`retail-cluster` advised deleting stored tables](retail-cluster-advised-deleting-tables.md)
+- [`table list` answered before a change in doubt was decided](table-list-before-a-change-was-decided.md)
 - [pgjdbc rounded a decimal to an earlier execution's scale](pgjdbc-decimal-scale.md)
 - [pgjdbc's offset still applied in nested expressions](pgjdbc-offset-in-nested-expressions.md)
 - [pgjdbc's timestamps were shifted by the JVM's offset](pgjdbc-timestamp-offset.md)

@@ -7,6 +7,9 @@ The fault audit found deletes of 19 s while one worker reached the coordinators 
 - A broken link counted for 30 s, also after its partition had ended, so the previous victim ranked like the current one and queries
   avoided the wrong worker. A link now counts until a probe succeeds.
 
+- With one broken link, the ids decided which end was avoided, so half of the retries needed a second timeout of 6 s. A third worker now
+  probes both ends, and the retry waits for the first answer. `WorkerSessionTest.theFirstBrokenLinkIdentifiesTheWorkerThatIsCutOff` shows it.
+
 A rewrite costs two more round trips; that was not measured. A partition that starts during a copy still costs its timeout.
 `RowChangeTest.aDeleteNeitherCopiesFromNorToAWorkerThatIsCutOffFromTheOthers` and `WorkerSessionTest.aLinkIsBrokenUntilAProbeSucceeds` show it.
 
@@ -21,7 +24,7 @@ sudo $audit --coordinators 3 --workers 7 --faults cut_worker_from_peers split_cl
     --set exchange.fan_in=3 --set exchange.max_partitions=4 --set coordinator.max_listed_splits=0 --set storage.compaction_interval=100ms
 ```
 
-They ran on five cores of a busy machine. No run had a wrong row, a stale read or a lost change.
+They ran on five cores of a busy machine, unless stated. No run had a wrong row, a stale read or a lost change.
 
 | run | code | result |
 | --- | --- | --- |
@@ -31,3 +34,6 @@ They ran on five cores of a busy machine. No run had a wrong row, a stale read o
 | Full | First fix | Faults ended early, because a worker got a SIGKILL from outside the audit. A change took 19 s while the leader was cut off, just after the start |
 | Full | First fix | Six changes missed the 15 s limit, each within a minute of a cold start. One query was [wrongly blamed for crashes](query-ended-worker-after-worker.md) |
 | Full | First fix, without that mistake | No slow change and no unpermitted error. 40 overlong waits and one late release; those that I examined came during a restart that took 60 s |
+| Peer partitions, three cores | `4458f3c` | A replacement took 23 s just after the cold start. Once warm, dashboards took up to 9.4 s |
+| Peer partitions, six cores | `3f3786e`, with the third worker's probe | No violation in 3,320 queries and 5 faults. Changes took up to 10.2 s. Dashboards took up to 24 s in the first 30 s, which include a fault, and under 3 s in the other four |
+| Full, ten cores | `3f3786e` | One violation in 11,426 queries and 16 faults: a change took 15.4 s when the leader was cut off during the cold start. I did not find its cause |
