@@ -36,7 +36,7 @@ table of 1.2M rows, with a coordinator and two workers on three cores, as the me
 **Limits of aggregations.** If more than projections follow such a limit, its groups are now sorted first. A filter above `DISTINCT ... LIMIT 500000`
 failed after a worker was killed, and now returns its 428,572 distinct rows. The cost of the sort was not measured.
 
-**Scalar subqueries.** A generated statement of the independent test of the core did not resume. `RepeatableValues` rejected the `ANY_VALUE` of
+**Scalar subqueries.** A generated statement of the independent test of the core did not resume in the previous release. With fingerprints it does, but `RepeatableValues` rejected the `ANY_VALUE` of
 a scalar subquery, although it is read only for groups of one row. It now accepts it.
 
 **Still open.** Steps above an unordered limit whose input is a lookup join, another filtered limit, or an aggregation, window or partitioned join

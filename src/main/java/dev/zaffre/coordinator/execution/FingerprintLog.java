@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +35,17 @@ final class FingerprintLog implements AutoCloseable {
     private long fileBlockCount;
     private long checksum;
     private @Nullable CompletableFuture<FileChannel> file;
-    private @Nullable Arena mapping;
+    private @Nullable Mapping mapping;
+
+    /** The space that replaces {@link #mapping} in the next {@link #loadMultiset}. */
+    private @Nullable CompletableFuture<Mapping> reservation;
+
+    private long reservationSize;
 
     /** Each write follows the previous one, and inherits its failure. */
     private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+
+    private record Mapping(Arena arena, MemorySegment segment) {}
 
     FingerprintLog(Path directory) {
         this.directory = directory;
@@ -67,6 +75,16 @@ final class FingerprintLog implements AutoCloseable {
                 : null;
     }
 
+    /** Returns whether {@link #loadMultiset} needs no more disk space. Otherwise it starts to reserve that, without waiting. */
+    boolean tryReserveSpace() {
+        if (!lastWrite.isDone() || !isIntact()) {
+            return false;
+        }
+        return fileBlockCount == 0
+                || hasSufficientMapping()
+                || requestReservation().state() == Future.State.SUCCESS;
+    }
+
     /** Waits for the disk, and returns all fingerprints. The previous result becomes invalid. */
     FingerprintMultiset loadMultiset() throws IOException {
         try {
@@ -74,9 +92,9 @@ final class FingerprintLog implements AutoCloseable {
         } catch (CompletionException e) {
             throw new IOException(e.getCause());
         }
-        long size = FingerprintMultiset.computeSize((fileBlockCount * BLOCK_SIZE + lastBlock.position()) / Long.BYTES);
+        long size = computeMultisetSize();
         FingerprintMultiset multiset = new FingerprintMultiset(
-                fileBlockCount == 0 ? MemorySegment.ofArray(new byte[(int) size]) : mapZeros(size));
+                fileBlockCount == 0 ? MemorySegment.ofArray(new byte[(int) size]) : acquireZeroedSegment(size));
         long actualChecksum = copyBlock(lastBlock.duplicate().flip(), multiset);
         for (long index = 0; index < fileBlockCount; index++) {
             ByteBuffer block = ByteBuffer.allocate(BLOCK_SIZE);
@@ -93,6 +111,7 @@ final class FingerprintLog implements AutoCloseable {
     @Override
     public void close() {
         releaseMapping();
+        releaseReservation();
         if (file != null) {
             var _ = file.thenAcceptAsync(FingerprintLog::closeFile, BlockingTasks::start);
         }
@@ -128,26 +147,65 @@ final class FingerprintLog implements AutoCloseable {
         }
     }
 
-    /** The zeros are written, because a full disk gives a mapped page no IOException. */
-    @SuppressWarnings("MustBeClosedChecker") // releaseMapping closes it.
-    private MemorySegment mapZeros(long size) throws IOException {
-        releaseMapping();
-        requireFreeBytes(size);
-        try (FileChannel channel = createFile()) {
-            ByteBuffer zeros = ByteBuffer.allocate(BLOCK_SIZE);
-            while (channel.position() < size) {
-                FileChannels.writeFully(channel, zeros.clear());
+    private long computeMultisetSize() {
+        return FingerprintMultiset.computeSize((fileBlockCount * BLOCK_SIZE + lastBlock.position()) / Long.BYTES);
+    }
+
+    private boolean hasSufficientMapping() {
+        return mapping != null && mapping.segment().byteSize() >= computeMultisetSize();
+    }
+
+    private CompletableFuture<Mapping> requestReservation() {
+        long size = computeMultisetSize();
+        if (reservation == null || reservation.isCompletedExceptionally() || reservationSize < size) {
+            releaseReservation();
+            reservationSize = size;
+            reservation = CompletableFuture.supplyAsync(() -> mapZeros(size), BlockingTasks::start);
+        }
+        return reservation;
+    }
+
+    private MemorySegment acquireZeroedSegment(long size) throws IOException {
+        if (mapping == null || !hasSufficientMapping()) {
+            releaseMapping();
+            try {
+                mapping = requestReservation().join();
+                reservation = null;
+            } catch (CompletionException e) {
+                throw new IOException(e.getCause());
             }
-            mapping = Arena.ofShared();
-            return channel.map(FileChannel.MapMode.READ_WRITE, 0, size, mapping);
-        } catch (UncheckedIOException e) {
-            throw new IOException(e);
+        }
+        return mapping.segment().asSlice(0, size).fill((byte) 0);
+    }
+
+    /** The zeros are written, because a full disk gives a mapped page no IOException. */
+    @SuppressWarnings("MustBeClosedChecker") // releaseMapping or releaseReservation closes it.
+    private Mapping mapZeros(long size) {
+        try {
+            requireFreeBytes(size);
+            try (FileChannel channel = createFile()) {
+                ByteBuffer zeros = ByteBuffer.allocate(BLOCK_SIZE);
+                while (channel.position() < size) {
+                    FileChannels.writeFully(channel, zeros.clear());
+                }
+                Arena arena = Arena.ofShared();
+                return new Mapping(arena, channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void releaseReservation() {
+        if (reservation != null) {
+            var _ = reservation.thenAcceptAsync(reserved -> reserved.arena().close(), BlockingTasks::start);
+            reservation = null;
         }
     }
 
     private void releaseMapping() {
         if (mapping != null) {
-            BlockingTasks.start(mapping::close);
+            BlockingTasks.start(mapping.arena()::close);
             mapping = null;
         }
     }

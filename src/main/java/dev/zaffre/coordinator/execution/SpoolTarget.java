@@ -177,6 +177,10 @@ final class SpoolTarget implements ResultTarget {
         return sequences.hasRepeatableValues() && spooledRows.isIntact();
     }
 
+    private boolean tryPrepareResume() {
+        return canResume() && spooledRows.tryReserveSpace();
+    }
+
     private static boolean hasSmallLimit(PlanNode step) {
         return (step instanceof PlanNode.Sort sort && sort.limit() <= MAX_SMALL_ROW_COUNT)
                 || (step instanceof PlanNode.Limit limit && limit.limit() <= MAX_SMALL_ROW_COUNT);
@@ -353,12 +357,12 @@ final class SpoolTarget implements ResultTarget {
             if (System.nanoTime() - lastWriteNanos <= IDLE_TIME.toNanos() || writer.isAwaited()) {
                 return false;
             }
-            if (delaysDrain.getAsBoolean() && (canResume() || writer.tryReset())) {
+            if (delaysDrain.getAsBoolean() && (tryPrepareResume() || writer.tryReset())) {
                 return true;
             }
             return memoryShortage.requiresSuspension()
                     && (sequences.hasRepeatableRows()
-                            || (canResume() && memoryShortage.requiresSortSuspension())
+                            || (memoryShortage.requiresSortSuspension() && tryPrepareResume())
                             || writer.tryReset());
         }
 

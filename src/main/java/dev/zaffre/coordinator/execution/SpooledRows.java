@@ -75,6 +75,11 @@ final class SpooledRows {
         return log == null ? null : log.getBlocker();
     }
 
+    /** Returns whether {@link #beginResume} succeeds even with a full disk. A later call may, if this one does not. */
+    boolean tryReserveSpace() {
+        return !isDiscarded && (log == null || log.tryReserveSpace());
+    }
+
     /** Makes every added row unmatched. It waits for the disk. */
     void beginResume() {
         if (isDiscarded) {
