@@ -91,6 +91,11 @@ public final class VersionChecker {
         return CompletableFuture.completedFuture(new Check(LookupVersions.NONE));
     }
 
+    /** Returns {@code lookup.timeout}. */
+    public Duration getTimeout() {
+        return retryPolicy.timeout();
+    }
+
     /** Returns the version of each shard of a table. */
     static CompletableFuture<List<String>> fetchShardVersions(
             LookupSource source, RetryingCall.Policy retryPolicy, String tableName) {

@@ -99,7 +99,11 @@ final class PlanExecution {
                 scope,
                 monitor,
                 Map.of(),
-                new RetryPolicy(System::nanoTime, /* waitsForOutages= */ true));
+                new RetryPolicy(
+                        System::nanoTime,
+                        /* waitsForOutages= */ true,
+                        new CrashHistory(),
+                        services.lookupVersions().getTimeout()));
     }
 
     /** {@code inheritedImages} are the snapshots that the stage which awaits this one has built. */

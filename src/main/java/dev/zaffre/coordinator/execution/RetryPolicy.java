@@ -45,6 +45,8 @@ final class RetryPolicy {
     /** Bounds a stage that takes longer than that to reach its first lookup, and finds the same outage each time. */
     private static final int MAX_LOOKUP_RETRY_COUNT = 4;
 
+    private static final Duration MIN_LOOKUP_BACKOFF = Duration.ofSeconds(1);
+
     private static final long MAX_BACKOFF_MILLIS = 250;
 
     /** If one of these is lost or cut off, that is a new fault, which starts a new outage. */
@@ -67,6 +69,7 @@ final class RetryPolicy {
     private long lastLookupRetryNanos;
     private @Nullable String lookupFaultWorkerId;
     private final boolean waitsForOutages;
+    private final Duration lookupTimeout;
     private final Set<String> faultyWorkerIds = new HashSet<>();
 
     private final CrashHistory crashes;
@@ -80,8 +83,13 @@ final class RetryPolicy {
         this(clock, waitsForOutages, new CrashHistory());
     }
 
-    /** {@code clock} gives System.nanoTime. */
     RetryPolicy(LongSupplier clock, boolean waitsForOutages, CrashHistory crashes) {
+        this(clock, waitsForOutages, crashes, Duration.ZERO);
+    }
+
+    /** {@code clock} gives System.nanoTime. An outage of the store ends no stage that is younger than {@code lookupTimeout}. */
+    RetryPolicy(LongSupplier clock, boolean waitsForOutages, CrashHistory crashes, Duration lookupTimeout) {
+        this.lookupTimeout = lookupTimeout;
         this.crashes = crashes;
         this.clock = clock;
         startNanos = clock.getAsLong();
@@ -201,6 +209,9 @@ final class RetryPolicy {
         if (isWorkerFault(failure) && code != ErrorCode.WORKER_LOST && tryAvoidWorker(failure, workerId)) {
             return Duration.ZERO;
         }
+        if (code == ErrorCode.LOOKUP_FAILED && !RefusedLookupException.isRefusal(failure)) {
+            return handleLookupTimeout(failure, workerId);
+        }
         if (waitsForOutages && code == ErrorCode.DATA_CORRUPT) {
             return handleCorruption(failure, runTime);
         }
@@ -229,6 +240,21 @@ final class RetryPolicy {
             lookupFaultWorkerId = workerId;
         }
         return faultyWorkerIds.add(workerId);
+    }
+
+    /**
+     * A node shares its requests and outage timers among queries, so {@code failure} may stem from an outage that ended before
+     * this stage began. Without a {@code workerId}, as for an image, the backoff stays short enough to keep those timers
+     * running: with new timers, a build and its retry would take two more timeouts.
+     */
+    private Duration handleLookupTimeout(ZaffreException failure, @Nullable String workerId) {
+        Duration age = Duration.ofNanos(clock.getAsLong() - startNanos);
+        Duration remainingTime = lookupTimeout.minus(age);
+        if (!remainingTime.isPositive()) {
+            throw failure;
+        }
+        Duration backoff = workerId == null ? MIN_LOOKUP_BACKOFF : MIN_LOOKUP_BACKOFF.plus(age.multipliedBy(2));
+        return Collections.min(List.of(backoff, remainingTime));
     }
 
     /** The workers and files of a rejected attempt were all there, so any outage has ended. {@link PlanAdmission} paces these. */

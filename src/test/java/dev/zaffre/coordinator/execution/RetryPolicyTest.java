@@ -58,6 +58,30 @@ class RetryPolicyTest {
                 .isSameAs(failure);
     }
 
+    @ParameterizedTest
+    @CsvSource({"worker-0, 5", ", 12"})
+    void theTimeoutsOfEarlierQueriesEndAStageOnlyAfterItsOwnLookupTimeout(String workerId, int maxAttemptCount) {
+        Duration timeout = Duration.ofSeconds(11);
+        RetryPolicy retries = new RetryPolicy(() -> waitedNanos, true, new CrashHistory(), timeout);
+        ZaffreException failure = new ZaffreException(ErrorCode.LOOKUP_FAILED, "The store does not answer");
+        for (int count = 1; count < maxAttemptCount; count++) {
+            waitedNanos += retries.getBackoff(failure, workerId, Duration.ZERO).toNanos();
+        }
+
+        assertThat(waitedNanos).isEqualTo(timeout.toNanos());
+        assertThatThrownBy(() -> retries.getBackoff(failure, workerId, Duration.ZERO))
+                .isSameAs(failure);
+    }
+
+    @Test
+    void aRefusedLookupDoesNotWaitForTheLookupTimeout() {
+        RetryPolicy retries = new RetryPolicy(() -> waitedNanos, true, new CrashHistory(), Duration.ofSeconds(11));
+        ZaffreException refusal = new ZaffreException(ErrorCode.LOOKUP_FAILED, "A lookup failed: x");
+
+        assertThatThrownBy(() -> retries.getBackoff(refusal, null, Duration.ZERO))
+                .isSameAs(refusal);
+    }
+
     @Test
     void aFailureAfterAWorkerHasReturnedStartsANewOutage() {
         ZaffreException failure = new ZaffreException(ErrorCode.WORKER_LOST, "No worker has joined the coordinator");
