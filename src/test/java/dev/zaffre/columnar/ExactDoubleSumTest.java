@@ -27,10 +27,11 @@ class ExactDoubleSumTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "-30, 30", "-200, 200", "-1080, -1000", "-1080, 1010", "990, 1021"})
     void sumOfCancellingValuesIsRoundedOnce(int minExponent, int maxExponent) {
-        for (int run = 0; run < 100; run++) {
+        for (int run = 0; run < (maxExponent > 1000 ? 100 : 120); run++) {
             List<Double> values = new ArrayList<>();
             BigDecimal expected = BigDecimal.ZERO;
-            for (int exponent : random.ints(run % 12, minExponent, maxExponent).toArray()) {
+            for (int exponent : random.ints(run < 100 ? run % 12 : 500, minExponent, maxExponent)
+                    .toArray()) {
                 double value = Math.scalb(random.nextBoolean() ? random.nextGaussian() : -1, exponent);
                 values.add(value);
                 if (random.nextBoolean()) {
@@ -41,7 +42,7 @@ class ExactDoubleSumTest {
             }
             Collections.shuffle(values, random);
             long total = allocateBytes(ExactDoubleSum.SIZE);
-            for (List<Double> group : Lists.partition(values, random.nextInt(1, 6))) {
+            for (List<Double> group : Lists.partition(values, random.nextInt(1, run < 100 ? 6 : 50))) {
                 ExactDoubleSum.merge(total, encodeSum(sumValues(group)), this::allocateBytes);
             }
             double high = expected.doubleValue();

@@ -125,6 +125,7 @@ class RecoveryTest {
                 "SELECT *, row_number() OVER (PARTITION BY sale_id % 50 ORDER BY sale_id) FROM (" + sales + ") s";
         return Stream.of(
                 Arguments.of(window, null),
+                Arguments.of(sales + " ORDER BY store_id LIMIT 400000 OFFSET 5", sales),
                 Arguments.of(window + " LIMIT 400000", window),
                 Arguments.of("SELECT * FROM (" + sales + " ORDER BY random() LIMIT 400000) s WHERE hash <> ''", sales),
                 Arguments.of("SELECT hash, count(*) FROM (" + sales + ") s GROUP BY 1", null),

@@ -227,7 +227,7 @@ class CommitSafetyTest {
         cluster.setSetting("node.rack", "a");
         cluster.startNodes(2);
         addTable("t", writeSource(1, 2));
-        Duration minimumDuration = Duration.ofSeconds(3);
+        Duration minimumDuration = Duration.ofSeconds(25);
         long fileSize = Files.size(cluster.listFiles("worker-0", ".parquet").getFirst());
         cluster.setSetting("node.rack", "b");
         cluster.setSetting("storage.repair_rate", fileSize / minimumDuration.toSeconds() + "B");

@@ -82,6 +82,7 @@ class CrashHistoryTest {
             seconds.addAndGet(9);
             return turn.isDone();
         });
+        assertThat(turn).isCompleted();
     }
 
     @Test

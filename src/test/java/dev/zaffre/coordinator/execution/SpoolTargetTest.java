@@ -204,6 +204,26 @@ class SpoolTargetTest {
         assertThat(writer.values).containsExactly(1L, 2L, 3L);
     }
 
+    @Property(tries = 2)
+    void aSortWithoutADeliveredRowFailsTheQuery(@ForAll boolean isShorter) {
+        FrameSink sink = resumeAfter("SELECT sale_id FROM sales ORDER BY 1", List.of(1L, 2L, 3L));
+
+        assertThatThrownBy(() -> {
+                    writeFrame(sink, Batch.NO_SOURCE, isShorter ? List.of(1L, 2L) : List.of(1L, 2L, 4L), false);
+                    sink.finish(SplitCoverage.NONE);
+                })
+                .isInstanceOf(FinalFailure.class);
+        assertThat(writer.finished).isFalse();
+    }
+
+    @Example
+    void aRepeatableSortResumesAlthoughTiesMoved() {
+        FrameSink sink = resumeAfter("SELECT sale_id FROM sales ORDER BY store_id", List.of(1L, 2L, 3L));
+        writeFrame(sink, Batch.NO_SOURCE, List.of(2L, 1L, 3L, 4L), false);
+        sink.finish(SplitCoverage.NONE);
+        assertThat(writer.values).containsExactly(1L, 2L, 3L, 4L);
+    }
+
     @Example
     void aShorterResultFailsTheQuery() {
         FrameSink sink = resumeAfter(List.of(1L, 2L, 3L));
@@ -378,7 +398,11 @@ class SpoolTargetTest {
     }
 
     private FrameSink resumeAfter(List<Long> deliveredValues) {
-        SpoolTarget target = createTarget(RANDOM_SORT);
+        return resumeAfter(RANDOM_SORT, deliveredValues);
+    }
+
+    private FrameSink resumeAfter(String sql, List<Long> deliveredValues) {
+        SpoolTarget target = createTarget(sql);
         writeFrame(openSink(target), Batch.NO_SOURCE, deliveredValues, false);
         writer.hasDelivered = true;
         target.prepareRetry();
