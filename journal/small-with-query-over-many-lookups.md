@@ -28,3 +28,13 @@ Those that neither aggregate nor limit still failed once their rows exceeded `br
 an earlier release took 12 s. One worker writes a snapshot, and one task reads it for each copy.
 
 **Tests.** `RepeatedLookupTest.aLargeWithQueryOverManyKeysFinishes` and `ImageStoreTest.snapshotMayExceedTheMaximumSizeAndTheMemoryLimit`.
+
+## Many references
+
+An independent test found that 64 references to a `WITH` query with two lookups exceeded 1,000 fragments, because each copy of a lookup has a snapshot.
+
+**Fix.** Above 64 copies of lookups, every repeated, uncorrelated `WITH` query with a lookup is stored once.
+
+**Cost.** The filters of its references then do not reach its scans; not measured.
+
+**Test.** `RepeatedLookupTest.manyReferencesStayWithinTheFragmentLimit`.

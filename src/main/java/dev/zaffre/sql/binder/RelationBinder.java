@@ -66,6 +66,9 @@ public final class RelationBinder {
     /** Up to this size of their looked-up rows, WITH queries stay inlined, so that the filters of each reference reach the scans. */
     private static final double MAX_INLINED_SNAPSHOT_BYTES = 4 << 20;
 
+    /** Each copy of a lookup needs several fragments for its snapshot, and a plan has at most 1,000. */
+    private static final int MAX_INLINED_LOOKUP_COUNT = 64;
+
     public static final FunctionNames FUNCTION_NAMES =
             new FunctionNames(Sets.union(Functions.listNames(), ExpressionBinder.CONTEXT_FUNCTIONS));
 
@@ -81,6 +84,9 @@ public final class RelationBinder {
             ParsedQuery query, ColumnRegistry columns, UniqueKeys uniqueKeys, Estimator estimator) {
         WithSnapshots disabledSnapshots = new WithSnapshots(false);
         LogicalQuery inlined = bindQuery(new BindContext(query, columns, uniqueKeys, estimator, disabledSnapshots));
+        if (WithSnapshots.countLookupScans(inlined.root()) > MAX_INLINED_LOOKUP_COUNT) {
+            return bindQuery(new BindContext(query, columns, uniqueKeys, estimator, new WithSnapshots(true, /* storesAllLookups= */ true)));
+        }
         SnapshotSizes sizes = new SnapshotSizes(columns, estimator, uniqueKeys);
         double inlinedByteCount = disabledSnapshots.hasCandidate() ? sizes.estimateByteCount(inlined) : 0;
         if (inlinedByteCount <= MAX_INLINED_SNAPSHOT_BYTES) {

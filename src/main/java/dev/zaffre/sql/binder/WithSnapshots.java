@@ -25,11 +25,18 @@ import java.util.stream.Stream;
 /** Evaluates a repeated WITH query once, into a snapshot, if it aggregates or limits the rows of a lookup. */
 final class WithSnapshots {
     private final boolean isEnabled;
+    private final boolean storesAllLookups;
     private final Map<Integer, Optional<Snapshot>> snapshotsByLineNumber = new HashMap<>();
     private boolean hasCandidate;
 
     /** Unless {@code isEnabled}, the instance only records {@link #hasCandidate}. */
     WithSnapshots(boolean isEnabled) {
+        this(isEnabled, /* storesAllLookups= */ false);
+    }
+
+    /** With {@code storesAllLookups}, a WITH query need not aggregate or limit the rows of its lookup. */
+    WithSnapshots(boolean isEnabled, boolean storesAllLookups) {
+        this.storesAllLookups = storesAllLookups;
         this.isEnabled = isEnabled;
     }
 
@@ -45,7 +52,7 @@ final class WithSnapshots {
     BoundRelation replaceReference(BindContext context, BoundRelation reference, int lineNumber) {
         Relation rows = reference.relation();
         boolean isCandidate = context.query.repeatedLineNumbers().contains(lineNumber)
-                && Relations.containsNode(rows, WithSnapshots::reducesLookupRows)
+                && Relations.containsNode(rows, storesAllLookups ? WithSnapshots::isLookupScan : WithSnapshots::reducesLookupRows)
                 && Decorrelator.findFreeIds(rows).isEmpty();
         hasCandidate |= isCandidate;
         if (!isCandidate || !isEnabled) {
@@ -121,6 +128,10 @@ final class WithSnapshots {
             return needsOuterKeys(join.left());
         }
         return isLookupScan(node) || Relations.listInputs(node).stream().anyMatch(WithSnapshots::needsOuterKeys);
+    }
+
+    static int countLookupScans(Relation node) {
+        return isLookupScan(node) ? 1 : Relations.listInputs(node).stream().mapToInt(WithSnapshots::countLookupScans).sum();
     }
 
     private static boolean isLookupScan(Relation node) {

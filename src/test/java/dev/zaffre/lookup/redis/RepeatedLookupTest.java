@@ -126,6 +126,13 @@ class RepeatedLookupTest {
         everyEvaluationSeesTheSameThreeRows(sql);
     }
 
+    @Test
+    void manyReferencesStayWithinTheFragmentLimit() throws IOException {
+        everyEvaluationSeesTheSameThreeRows("WITH t AS (SELECT p.score, q.score AS other FROM orders o"
+                + " LEFT JOIN profile p ON p.id = o.id LEFT JOIN profile q ON q.id = p.score WHERE o.id = 1) SELECT -61"
+                + " + (SELECT count(*) FROM t WHERE coalesce(score + other, 0) >= 0)".repeat(64));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             1      | JOIN customer USING (id) WHERE segment = 'gold'
