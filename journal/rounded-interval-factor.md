@@ -15,3 +15,7 @@ rounded, since 36 places would leave two integer digits. A number of months keep
 own `float8` error gives 50.99999999999999 months, the result here is still 51 months.
 
 **Tests.** `ExpectedValueTest.castQuotientIsAnExactIntervalFactor`, and `quotientIsAnExactIntervalFactor`, which replaces the test of the refusal.
+
+**Open.** An independent test of this fix found that an unrelated `avg(ms) * sum(ms)` above 10^20 overflows in such a query, which the
+previous release answered. No fix was attempted. Giving only products 10 places was rejected: `w * n` would differ from `w` for `n = 1`, a wrong
+answer instead of an error. A fix must track which quotients meet those of the factor. `intervalFactorDoesNotOverflowOtherQuotients` is expected to fail.

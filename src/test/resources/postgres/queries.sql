@@ -173,6 +173,7 @@ SELECT k, (SELECT count(*) FROM (SELECT DISTINCT ON (x / k) x AS k FROM pairs) t
 -- Covariances
 SELECT x, corr(x * y, y), covar_pop(x, y), covar_samp(x * y, y), regr_slope(x, y), regr_intercept(x, y) FROM pairs GROUP BY x
 SELECT corr(k, v), covar_pop(k, v), covar_samp(k, v), regr_slope(k, v), regr_intercept(k, v), stddev(v::float8), var_pop(v::float8) FROM numbers WHERE k < 0
+SELECT g, corr(y, x), covar_pop(y, x), covar_samp(y, x), regr_slope(y, x), regr_intercept(y, x), var_pop(y), stddev(y) FROM (VALUES (1, 'NaN'::float8, 1::float8), (2, 1, 'NaN'), (3, 'NaN', 'NaN'), (4, 'Infinity', 1), (5, 1, 'NaN'), (5, 1, 2), (6, 'NaN', 1), (6, 2, 1), (7, 'NaN', 1), (7, 2, 3)) t(g, y, x)
 SELECT k, corr(k, v) OVER w, regr_slope(k, v) OVER w FROM numbers WINDOW w AS (ORDER BY k DESC ROWS 1 PRECEDING)
 SELECT round(corr(y, x)::numeric, 5), round(covar_pop(y, x)::numeric, 2) FROM (SELECT 500 + i % 7 * 0.01 AS y, 1790000000000000 + i * 1024 AS x FROM generate_series(0, 3999) g(i)) t
 

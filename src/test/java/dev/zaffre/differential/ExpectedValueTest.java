@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements for which DuckDB is no oracle, because it is less precise or does not accept them. Each returns TRUE. */
 class ExpectedValueTest {
@@ -115,6 +116,8 @@ class ExpectedValueTest {
                 "SELECT date_diff('day', '2024-01-01 12:00', '2024-01-03 11:59') = 1 AND date_diff('week', '2024-01-14', '2024-01-01') = -1",
                 "SELECT bool_and(date_diff('quarter', DATE '2000-05-15', date_add('quarter', n - 20000, DATE '2000-05-15')) = n - 20000) FROM numbers",
                 "SELECT bool_and(to_date(to_char(DATE '1999-01-01' + n, 'DD Mon YYYY'), 'DD Mon YYYY') = DATE '1999-01-01' + n) FROM numbers",
+                "SELECT corr('NaN'::float8, n) IS NULL AND corr(n, 'Infinity'::float8) IS NULL FROM numbers WHERE n = 1",
+                "SELECT corr(1, root + 'NaN'::float8) IS NULL AND corr(n, 'NaN'::float8) = 'NaN'::float8 FROM numbers",
                 "SELECT abs(corr(random(), random())) < 0.1 FROM numbers",
                 "SELECT abs(corr(1.7e15 + n * 1e6, n * 0.00001) - 1) < 1e-6 FROM numbers",
                 "SELECT abs(corr(1e12 + n, 2e12 - n) + 1) < 1e-6 FROM numbers",
@@ -198,6 +201,26 @@ class ExpectedValueTest {
                 + " FROM (SELECT n, n / %s AS w FROM generate_series(2, 2) g(n)) s WHERE w = 2 / %s";
         statementReturnsTrue(sql.replace("%s", "7.0"));
         statementReturnsTrue(sql.replace("%s", "7::double"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ln(b.n)", "sqrt(b.n - 1)", "asin(b.n) + 1", "power(b.n, -1)", "b.n::smallint"})
+    void existenceTestIsNotEvaluatedWithoutOuterRows(String operand) throws IOException {
+        statementReturnsTrue("SELECT count(*) = 0 FROM numbers a WHERE a.n % 10 > 50"
+                + " AND EXISTS (SELECT 1 FROM numbers b WHERE " + operand + " > a.n)");
+    }
+
+    @Test
+    @ExpectedToFail("The extremes of an arithmetic operand are computed even if there is no outer row")
+    void existenceTestDoesNotOverflowWithoutOuterRows() throws IOException {
+        existenceTestIsNotEvaluatedWithoutOuterRows("b.n * 9223372036854775807");
+    }
+
+    @Test
+    @ExpectedToFail("A quotient in the factor of an interval leaves all quotients 20 integer digits")
+    void intervalFactorDoesNotOverflowOtherQuotients() throws IOException {
+        statementReturnsTrue("SELECT avg(n + 1700000000000) * sum(n + 1700000000000) > 0"
+                + " AND DATE '2024-01-01' + avg(n)::float8 * INTERVAL '1 day' > DATE '2024-01-01' FROM numbers WHERE n < 10");
     }
 
     @Test

@@ -125,10 +125,7 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct) {
         Expression divisor = switch (name) {
             case "covar_pop" -> dependent.count();
             case "covar_samp" -> decrement(dependent.count());
-            case "corr" ->
-                Functions.bind(
-                        "sqrt",
-                        List.of(multiply(sumApproximateDeviations(dependent), sumApproximateDeviations(independent))));
+            case "corr" -> bindCorrelationDivisor(sumApproximateDeviations(dependent), sumApproximateDeviations(independent));
             default -> sumApproximateDeviations(independent);
         };
         Expression quotient = choose(
@@ -137,6 +134,13 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct) {
         return name.equals("regr_intercept")
                 ? subtract(bindAverage(dependent), multiply(quotient, bindAverage(independent)))
                 : quotient;
+    }
+
+    /** The result is NULL if either sum of squared deviations is 0, even if the other is NaN. */
+    private static Expression bindCorrelationDivisor(Expression firstSum, Expression secondSum) {
+        return choose(
+                Scalars.not(Operators.bind("in", List.of(toLiteral(0), firstSum, secondSum))),
+                Functions.bind("sqrt", List.of(multiply(firstSum, secondSum))));
     }
 
     private static Expression divideIfPositive(Expression dividend, Expression divisor) {

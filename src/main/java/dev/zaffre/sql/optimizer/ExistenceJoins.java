@@ -19,6 +19,7 @@ import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -68,7 +69,7 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         Expression operand = operands.get(operandIndex);
         // The other conditions may exclude the rows for which the operand fails.
         if (!Scalars.readsOnly(operand, rightIds)
-                || (conditions.isEmpty() ? Scalars.mayNeedFilter(operand) : Scalars.canFail(operand))
+                || (conditions.isEmpty() ? Scalars.mayNeedFilter(operand) || hasRestrictedDomain(operand) : Scalars.canFail(operand))
                 || reads(operands.get(1 - operandIndex), rightIds)
                 || !(keys.isEmpty() || shouldGroup(join, keys, isShared ? MIN_SHARED_DUPLICATION : MIN_DUPLICATION))) {
             return null;
@@ -100,6 +101,19 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
                 new Aggregate(Relations.extend(join.right(), assignments), groupKeys, aggregations),
                 conditions,
                 join.mark());
+    }
+
+    /** Returns whether {@code value} is undefined for ordinary arguments, so that only an outer row may cause its evaluation. */
+    private static boolean hasRestrictedDomain(Expression value) {
+        if (!(value instanceof Call call) || !Scalars.canFail(call)) {
+            return false;
+        }
+        boolean isRestricted = switch (call.function()) {
+            case POWER, SQRT, EXP, LN, LOG10, LOGARITHM, ASIN, ACOS, CHR, RAISE -> true;
+            case CAST -> call.type().isInteger() && !Types.isWidening(call.arguments().getFirst().type(), call.type());
+            default -> false;
+        };
+        return isRestricted || call.arguments().stream().anyMatch(ExistenceJoins::hasRestrictedDomain);
     }
 
     /** Returns whether {@code keys} repeat on the right side, unless that is a dimension with a shared image. */
