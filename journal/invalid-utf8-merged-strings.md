@@ -24,3 +24,15 @@ returned the raw bytes as text, and now need the cast. For 3 million strings of 
 
 **Tests.** `UpgradedValuesTest.storedStringsWithInvalidUtf8StayDistinct`, which now runs queries instead of decoding a scan itself,
 `PageFormatTest.invalidUtf8FailsItsQuery` and `ImportValuesTest.aStringWithInvalidUtf8IsImported`.
+
+## Two regressions
+
+**Found by** independent tests of this fix. `id % 10 <> 7 AND upper(s) = 'ABC'` failed for the excluded row, and `ascii(s)` of a 960 KB
+value in 20,000 rows took over 25 s instead of 0.5 s.
+
+**Cause.** The optimizer still took `length`, `upper`, `lower` and `LIKE` as infallible, and each function validated its whole argument.
+
+**Fix.** `Scalars.readsCharacters` keeps such a condition behind its guards. Adding them to `canFail` was rejected: it would lose join keys
+and refuse lookups by `lower(key)`. Slices, trims, padding, `ascii`, `position` and `LIKE` validate only the characters that they read.
+
+**Cost.** Such a condition is pushed down less often, and `LIKE` with `_` searches row by row; not measured. The first test above covers both.

@@ -219,8 +219,9 @@ class ExpectedValueTest {
     @Test
     @ExpectedToFail("A quotient in the factor of an interval leaves all quotients 20 integer digits")
     void intervalFactorDoesNotOverflowOtherQuotients() throws IOException {
-        statementReturnsTrue("SELECT avg(n + 1700000000000) * sum(n + 1700000000000) > 0"
-                + " AND DATE '2024-01-01' + avg(n)::float8 * INTERVAL '1 day' > DATE '2024-01-01' FROM numbers WHERE n < 10");
+        statementReturnsTrue(
+                "SELECT avg(n + 1700000000000) * sum(n + 1700000000000) > 0"
+                        + " AND DATE '2024-01-01' + avg(n)::float8 * INTERVAL '1 day' > DATE '2024-01-01' FROM numbers WHERE n < 10");
     }
 
     @Test

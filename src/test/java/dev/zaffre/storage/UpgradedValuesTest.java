@@ -55,8 +55,29 @@ class UpgradedValuesTest {
             assertThat(QueryRows.fetchCount(
                             client, "SELECT count(DISTINCT v) FROM strings WHERE v::bytea IN (x'e8', x'e9')"))
                     .isEqualTo(2);
+            assertThat(List.of(
+                            "octet_length(v) > 1 AND upper(v) = 'A'",
+                            "octet_length(v) > 1 AND length(v) = 1",
+                            "octet_length(v) > 1 AND v ILIKE 'a'",
+                            "octet_length(v) > 1 AND v LIKE '_'",
+                            "(octet_length(v) = 2 AND upper(v) = 'A') OR (octet_length(v) = 3 AND upper(v) = 'A')",
+                            "v IN (SELECT v FROM strings GROUP BY v HAVING count(*) > 1 AND upper(v) = 'A')",
+                            "ascii('é' || v) <> 233",
+                            "substr('aéc' || v, 2, 2) <> 'éc'",
+                            "right(v || 'aé', 2) <> 'aé'",
+                            "strpos('éb' || v, 'b') <> 2",
+                            "lpad('aé' || v, 2) <> 'aé'",
+                            "octet_length(trim(' a' || v || 'b ')) <> 3",
+                            "split_part('a,' || v, ',', 1) <> 'a'",
+                            "'aéc' || v NOT LIKE 'a_c%'"))
+                    .as("conditions that do not read the invalid bytes")
+                    .allSatisfy(condition -> assertThat(
+                                    QueryRows.fetchCount(client, "SELECT count(*) FROM strings WHERE " + condition))
+                            .isZero());
             for (String expression : List.of(
                     "v",
+                    "strpos(v || 'a', 'a')",
+                    "right('a' || v, 1) = ''",
                     "left(v, 1)",
                     "upper(v) = ''",
                     "ascii(v)",

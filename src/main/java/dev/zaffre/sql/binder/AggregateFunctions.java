@@ -125,7 +125,8 @@ record AggregateFunctions(Primitives primitives, boolean isDistinct) {
         Expression divisor = switch (name) {
             case "covar_pop" -> dependent.count();
             case "covar_samp" -> decrement(dependent.count());
-            case "corr" -> bindCorrelationDivisor(sumApproximateDeviations(dependent), sumApproximateDeviations(independent));
+            case "corr" ->
+                bindCorrelationDivisor(sumApproximateDeviations(dependent), sumApproximateDeviations(independent));
             default -> sumApproximateDeviations(independent);
         };
         Expression quotient = choose(

@@ -85,7 +85,8 @@ public final class RelationBinder {
         WithSnapshots disabledSnapshots = new WithSnapshots(false);
         LogicalQuery inlined = bindQuery(new BindContext(query, columns, uniqueKeys, estimator, disabledSnapshots));
         if (WithSnapshots.countLookupScans(inlined.root()) > MAX_INLINED_LOOKUP_COUNT) {
-            return bindQuery(new BindContext(query, columns, uniqueKeys, estimator, new WithSnapshots(true, /* storesAllLookups= */ true)));
+            return bindQuery(new BindContext(
+                    query, columns, uniqueKeys, estimator, new WithSnapshots(true, /* storesAllLookups= */ true)));
         }
         SnapshotSizes sizes = new SnapshotSizes(columns, estimator, uniqueKeys);
         double inlinedByteCount = disabledSnapshots.hasCandidate() ? sizes.estimateByteCount(inlined) : 0;

@@ -52,7 +52,8 @@ final class WithSnapshots {
     BoundRelation replaceReference(BindContext context, BoundRelation reference, int lineNumber) {
         Relation rows = reference.relation();
         boolean isCandidate = context.query.repeatedLineNumbers().contains(lineNumber)
-                && Relations.containsNode(rows, storesAllLookups ? WithSnapshots::isLookupScan : WithSnapshots::reducesLookupRows)
+                && Relations.containsNode(
+                        rows, storesAllLookups ? WithSnapshots::isLookupScan : WithSnapshots::reducesLookupRows)
                 && Decorrelator.findFreeIds(rows).isEmpty();
         hasCandidate |= isCandidate;
         if (!isCandidate || !isEnabled) {
@@ -131,7 +132,11 @@ final class WithSnapshots {
     }
 
     static int countLookupScans(Relation node) {
-        return isLookupScan(node) ? 1 : Relations.listInputs(node).stream().mapToInt(WithSnapshots::countLookupScans).sum();
+        return isLookupScan(node)
+                ? 1
+                : Relations.listInputs(node).stream()
+                        .mapToInt(WithSnapshots::countLookupScans)
+                        .sum();
     }
 
     private static boolean isLookupScan(Relation node) {

@@ -12,11 +12,13 @@ import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Builds simplified expressions from operands of the right types, and inspects expressions. */
 public final class Scalars {
@@ -222,6 +224,35 @@ public final class Scalars {
             default -> false;
         };
         return hasRestrictedDomain || call.arguments().stream().anyMatch(Scalars::mayNeedFilter);
+    }
+
+    /** Returns whether {@code expression} raises an error for invalid UTF-8, which {@link #canFail} disregards. */
+    public static boolean readsCharacters(Expression expression) {
+        if (!(expression instanceof Call call)) {
+            return false;
+        }
+        boolean validatesText = switch (call.function()) {
+            case LENGTH, UPPER, LOWER -> true;
+            case LIKE ->
+                call.arguments().get(1) instanceof Literal pattern
+                        && String.valueOf(pattern.text()).contains("_");
+            default -> false;
+        };
+        return validatesText || call.arguments().stream().anyMatch(Scalars::readsCharacters);
+    }
+
+    /** Returns the {@code conjuncts} that pass {@code isCandidate} and need none of the omitted ones as a guard. */
+    public static List<Expression> listMovableConjuncts(List<Expression> conjuncts, Predicate<Expression> isCandidate) {
+        List<Expression> movable = new ArrayList<>();
+        boolean hasOmittedGuard = false;
+        for (Expression conjunct : conjuncts) {
+            if (!isCandidate.test(conjunct) || canFail(conjunct) || (hasOmittedGuard && readsCharacters(conjunct))) {
+                hasOmittedGuard = true;
+            } else {
+                movable.add(conjunct);
+            }
+        }
+        return movable;
     }
 
     /** Returns whether {@code expression} may raise an error, so that it must not move ahead of its guards. */

@@ -114,6 +114,9 @@ final class Simplifier {
     private static @Nullable Expression factorCommonConjuncts(List<Expression> disjuncts) {
         List<Expression> common = new ArrayList<>(splitConjuncts(disjuncts.getFirst()));
         common.removeIf(Scalars::canFail);
+        // A conjunct on several columns may be a join key, which must be factored out.
+        common.removeIf(conjunct -> Scalars.readsCharacters(conjunct)
+                && Relations.findIds(List.of(conjunct)).cardinality() == 1);
         disjuncts.forEach(disjunct -> common.retainAll(splitConjuncts(disjunct)));
         if (common.isEmpty()) {
             return null;

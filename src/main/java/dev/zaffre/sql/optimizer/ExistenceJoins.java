@@ -18,8 +18,8 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -69,7 +69,9 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         Expression operand = operands.get(operandIndex);
         // The other conditions may exclude the rows for which the operand fails.
         if (!Scalars.readsOnly(operand, rightIds)
-                || (conditions.isEmpty() ? Scalars.mayNeedFilter(operand) || hasRestrictedDomain(operand) : Scalars.canFail(operand))
+                || (conditions.isEmpty()
+                        ? Scalars.mayNeedFilter(operand) || hasRestrictedDomain(operand)
+                        : Scalars.canFail(operand))
                 || reads(operands.get(1 - operandIndex), rightIds)
                 || !(keys.isEmpty() || shouldGroup(join, keys, isShared ? MIN_SHARED_DUPLICATION : MIN_DUPLICATION))) {
             return null;
@@ -110,7 +112,9 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         }
         boolean isRestricted = switch (call.function()) {
             case POWER, SQRT, EXP, LN, LOG10, LOGARITHM, ASIN, ACOS, CHR, RAISE -> true;
-            case CAST -> call.type().isInteger() && !Types.isWidening(call.arguments().getFirst().type(), call.type());
+            case CAST ->
+                call.type().isInteger()
+                        && !Types.isWidening(call.arguments().getFirst().type(), call.type());
             default -> false;
         };
         return isRestricted || call.arguments().stream().anyMatch(ExistenceJoins::hasRestrictedDomain);

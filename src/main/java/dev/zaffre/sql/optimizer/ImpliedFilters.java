@@ -56,9 +56,8 @@ record ImpliedFilters(ColumnRegistry columns, Estimator estimator) {
                 .filter(conjunct -> isCall(conjunct, ScalarFunction.OR))
                 .map(disjunction -> or(((Call) disjunction)
                         .arguments().stream()
-                                .map(branch -> and(splitConjuncts(branch).stream()
-                                        .filter(part -> readsOnly(part, columnIds) && !Scalars.canFail(part))
-                                        .toList()))
+                                .map(branch -> and(Scalars.listMovableConjuncts(
+                                        splitConjuncts(branch), part -> readsOnly(part, columnIds))))
                                 .toList()))
                 .flatMap(restricted -> Scalars.toConjuncts(restricted).stream())
                 .toList();

@@ -114,8 +114,8 @@ final class PredicatePushdown {
     private Relation pushOnKeys(Relation relation, List<ColumnReference> keys, List<Expression> conjuncts) {
         BitSet keyIds = Relations.findIds(keys);
         List<Expression> remaining = new ArrayList<>(conjuncts);
-        List<Expression> onKeys =
-                Relations.extract(remaining, conjunct -> readsOnly(conjunct, keyIds) && !Scalars.canFail(conjunct));
+        List<Expression> onKeys = Scalars.listMovableConjuncts(conjuncts, conjunct -> readsOnly(conjunct, keyIds));
+        remaining.removeAll(onKeys);
         return Relations.filter(Relations.mapInputs(relation, input -> push(input, onKeys)), remaining);
     }
 
@@ -239,6 +239,6 @@ final class PredicatePushdown {
         if (column != null) {
             return column.type().getLayout() == Layout.STRING ? 1 : 0;
         }
-        return Scalars.canFail(conjunct) ? 3 : 2;
+        return Scalars.canFail(conjunct) || Scalars.readsCharacters(conjunct) ? 3 : 2;
     }
 }

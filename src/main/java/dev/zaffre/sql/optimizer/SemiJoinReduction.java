@@ -195,12 +195,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
 
     /** A filter that can fail must not see more rows than it did. */
     private static Scan removeFallibleFilters(Scan scan) {
-        return new Scan(
-                scan.table(),
-                scan.columns(),
-                scan.filters().stream()
-                        .filter(filter -> !Scalars.canFail(filter))
-                        .toList());
+        return new Scan(scan.table(), scan.columns(), Scalars.listMovableConjuncts(scan.filters(), _ -> true));
     }
 
     private static boolean isAggregated(Relation node) {

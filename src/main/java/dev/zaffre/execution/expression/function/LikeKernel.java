@@ -49,9 +49,6 @@ final class LikeKernel implements Kernel {
         Vector strings = invocation.getArgument(0);
         Vector patterns = invocation.getArgument(1);
         Buffer output = invocation.output();
-        if (countsCharacters) {
-            Strings.requireUtf8(strings, invocation.rowCount());
-        }
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (invocation.isNull(row)) {
                 continue;
@@ -59,7 +56,8 @@ final class LikeKernel implements Kernel {
             if (pattern == null || !(hasConstantPattern || isCompiled(patterns, row))) {
                 pattern = compile(patterns, row);
             }
-            if (hasConstantPattern && pattern.hasInfix() && strings.dictionary() == null) {
+            // A run includes NULL rows, whose bytes must not be validated.
+            if (!countsCharacters && pattern.hasInfix() && strings.dictionary() == null) {
                 matchRuns(pattern, strings.values(), row, invocation);
                 return;
             }

@@ -158,6 +158,11 @@ final class LikePattern {
             return start;
         }
         long lastWildcard = Utf8.skip(start, end, piece.wildcardCount() - 1L);
-        return lastWildcard == end ? Utf8.NOT_FOUND : Utf8.findNext(lastWildcard, end);
+        if (lastWildcard == end) {
+            return Utf8.NOT_FOUND;
+        }
+        long position = Utf8.findNext(lastWildcard, end);
+        Utf8.requireValidRange(start, position);
+        return position;
     }
 }

@@ -42,16 +42,17 @@ record StringBuildKernel(ScalarFunction function) implements Kernel {
 
     /** A string that is longer than the requested length is cut on the right. */
     private void pad(Invocation invocation, int row) {
-        invocation.arguments().forEach(argument -> Utf8.requireValidText(argument, row));
+        Utf8.requireValidText(invocation.getArgument(2), row);
         long start = invocation.getArgument(0).getStringAddress(row);
-        long length = invocation.getArgument(0).getStringLength(row);
         long paddedCount = Math.max(0, invocation.getArgument(1).getLong(row));
+        long length = Utf8.skip(start, start + invocation.getArgument(0).getStringLength(row), paddedCount) - start;
+        Utf8.requireValidRange(start, start + length);
         long fillStart = invocation.getArgument(2).getStringAddress(row);
         long fillLength = invocation.getArgument(2).getStringLength(row);
         long missingCount = paddedCount - Utf8.countCodePoints(start, start + length);
         long fillCount = Utf8.countCodePoints(fillStart, fillStart + fillLength);
         if (missingCount <= 0 || fillCount == 0) {
-            invocation.setString(row, start, Utf8.skip(start, start + length, paddedCount) - start);
+            invocation.setString(row, start, length);
             return;
         }
         Invocation.checkStringLength(paddedCount);

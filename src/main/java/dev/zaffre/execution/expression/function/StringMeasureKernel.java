@@ -29,8 +29,9 @@ final class StringMeasureKernel implements Kernel {
                 || function == ScalarFunction.ASCII
                 || function == ScalarFunction.POSITION;
         for (int row = 0; row < invocation.rowCount(); row++) {
-            if (readsCharacters) {
-                Utf8.requireValidText(strings, row);
+            if (readsCharacters && invocation.isNull(row)) {
+                output.setLong(row, 0);
+                continue;
             }
             long start = strings.getStringAddress(row);
             int length = strings.getStringLength(row);
@@ -55,13 +56,18 @@ final class StringMeasureKernel implements Kernel {
     }
 
     private long countCharacters(long start, long end) {
-        return isBinary ? end - start : Utf8.countCodePoints(start, end);
+        if (isBinary) {
+            return end - start;
+        }
+        Utf8.requireValidRange(start, end);
+        return Utf8.countCodePoints(start, end);
     }
 
     private static int getFirstCodePoint(long start, int length) {
         if (length == 0) {
             return 0;
         }
+        Strings.requireUtf8(start, Strings.getSequenceLength(start, length));
         byte firstByte = NativeMemory.getByte(start);
         return firstByte >= 0
                 ? firstByte

@@ -31,10 +31,6 @@ final class StringSliceKernel implements Kernel {
         Vector third = invocation.arguments().size() > 2 ? invocation.getArgument(2) : null;
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (!invocation.isNull(row)) {
-                // A prefix is either right or itself invalid, and the sample of a sort takes one of any key.
-                if (function != ScalarFunction.LEFT || second.getLong(row) < 0) {
-                    Utf8.requireValidText(strings, row);
-                }
                 start = strings.getStringAddress(row);
                 end = start + strings.getStringLength(row);
                 slice(second, third == null ? 2 * MAX_COUNT : getCount(third, row), row);
@@ -125,10 +121,23 @@ final class StringSliceKernel implements Kernel {
     }
 
     private long skip(long count) {
-        return isBinary || count >= end - start ? Math.min(start + count, end) : Utf8.skip(start, end, count);
+        if (isBinary || count > end - start) {
+            return Math.min(start + count, end);
+        }
+        long position = Utf8.skip(start, end, count);
+        // A prefix is either right or itself invalid, and the sample of a sort takes one of any key.
+        if (function != ScalarFunction.LEFT) {
+            Utf8.requireValidRange(start, position);
+        }
+        return position;
     }
 
     private long skipBack(long count) {
-        return isBinary ? Math.max(end - count, start) : Utf8.skipBack(start, end, count);
+        if (isBinary) {
+            return Math.max(end - count, start);
+        }
+        long position = Utf8.skipBack(start, end, count);
+        Utf8.requireValidRange(position, end);
+        return position;
     }
 }

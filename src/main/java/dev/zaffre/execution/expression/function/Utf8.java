@@ -46,6 +46,10 @@ final class Utf8 {
         }
     }
 
+    static void requireValidRange(long start, long end) {
+        Strings.requireUtf8(start, (int) (end - start));
+    }
+
     /** Returns the row, up to {@code endRow}, that ends the run of flat strings whose bytes follow those of {@code firstRow}. */
     static int findRunEnd(Buffer strings, int firstRow, int endRow) {
         for (int row = firstRow + 1; row < endRow; row++) {
