@@ -125,10 +125,10 @@ final class ExpressionBinder {
         if (enclosingComparison != null && LocalComparison.forwardsOperands(node)) {
             return bindNode(node);
         }
-        LocalComparison comparison =
-                findOperation(node) instanceof Operation.Named named && comparesOperands(named.name())
-                        ? LocalComparison.findComparison(context, getOperands(node))
-                        : null;
+        LocalComparison comparison = findOperation(node) instanceof Operation.Named named
+                        && comparesOperands(named.name(), getOperands(node))
+                ? LocalComparison.findComparison(context, getOperands(node))
+                : null;
         localComparison = comparison;
         Expression value = bindNode(node);
         localComparison = enclosingComparison;
@@ -139,8 +139,9 @@ final class ExpressionBinder {
         return enclosingComparison == null ? value : enclosingComparison.convertOperand(trackNode(node));
     }
 
-    private static boolean comparesOperands(String name) {
+    private static boolean comparesOperands(String name, List<RexNode> operands) {
         return ParameterTypes.isComparison(name)
+                || (FIELD_FUNCTIONS.contains(name) && operands.size() == 2 && isDifference(operands.getLast()))
                 || name.endsWith("in array")
                 || QUANTIFIED_COMPARISON.matcher(name).matches();
     }
@@ -258,9 +259,11 @@ final class ExpressionBinder {
         }
         if (!operands.isEmpty() && hasName(operands.getFirst(), "row")) {
             List<List<Expression>> rows = operands.stream().map(this::bindRow).toList();
-            localTimeParameters.recordRowComparison(
-                    operands.stream().map(this::trackRow).toList());
-            return () -> compareRows(name, rows);
+            List<List<TrackedValue>> trackedRows =
+                    operands.stream().map(this::trackRow).toList();
+            localTimeParameters.recordRowComparison(trackedRows);
+            return () -> compareRows(
+                    name, localComparison == null ? rows : LocalComparison.restoreTextFields(rows, trackedRows));
         }
         if (operands.size() == 2
                 && ADDITIVE_OPERATORS.contains(name)

@@ -17,11 +17,13 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.rex.RexNode;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +89,7 @@ final class LocalComparison {
     /** Converts an instant to local time. In a column of both kinds, the instants are recognized by their values. */
     Expression convertOperand(TrackedValue operand) {
         Expression value = operand.value();
-        boolean hasOffset = value instanceof Literal literal
-                && literal.getValue() instanceof String text
-                && TRAILING_OFFSET.matcher(text).find();
-        if (!operand.isInstant() && !hasOffset) {
+        if (!operand.isInstant() && !endsWithOffset(value)) {
             return value;
         }
         Expression localTime = addOffset(Coercions.coerce(value, Type.TIMESTAMP));
@@ -103,6 +102,28 @@ final class LocalComparison {
                         .toList()),
                 localTime,
                 value);
+    }
+
+    static boolean endsWithOffset(Expression value) {
+        return value instanceof Literal literal
+                && literal.getValue() instanceof String text
+                && TRAILING_OFFSET.matcher(text).find();
+    }
+
+    /** Returns {@code rows} with the {@code originalRows}' values in each field that is compared as text. */
+    static List<List<Expression>> restoreTextFields(
+            List<List<Expression>> rows, List<List<TrackedValue>> originalRows) {
+        List<List<Expression>> restoredRows =
+                rows.stream().<List<Expression>>map(ArrayList::new).toList();
+        int fieldCount = originalRows.stream().mapToInt(List::size).min().orElse(0);
+        IntStream.range(0, fieldCount)
+                .filter(field -> originalRows.stream()
+                        .allMatch(row -> row.get(field).value().type().equals(Type.VARCHAR)))
+                .forEach(field -> IntStream.range(0, rows.size())
+                        .forEach(row -> restoredRows
+                                .get(row)
+                                .set(field, originalRows.get(row).get(field).value())));
+        return restoredRows;
     }
 
     Expression addOffset(Expression instant) {

@@ -21,6 +21,9 @@ import org.apache.calcite.rex.RexNode;
  * from, and a fraction those of all fractions, whatever the function or relation. Only conversions replace them.
  */
 final class ValueOrigins {
+    /** A {@code timestamptz} with local fields has the origins of a column with the clock as its default. */
+    private static final Set<Origin> ZONED_LOCAL_TIME = Set.of(Origin.LOCAL_TIME, Origin.CLOCK);
+
     private final BindContext context;
     private final IdentityHashMap<RexNode, TrackedValue> valuesByNode = new IdentityHashMap<>();
     /** Equal calls of a window function are bound only once. */
@@ -56,11 +59,22 @@ final class ValueOrigins {
         Set<Origin> origins = switch (ExpressionBinder.findOperation(node)) {
             case Operation.Cast cast
             when Types.isTemporal(value.type()) ->
-                convertTime(getValue(operands.getFirst()), cast.target().name().equals("timestamptz"));
+                cast.target().name().equals("timestamptz") && hasLocalFields(operands.getFirst())
+                        ? ZONED_LOCAL_TIME
+                        : convertTime(
+                                getValue(operands.getFirst()),
+                                cast.target().name().equals("timestamptz"));
+            case Operation.Named named
+            when named.name().equals("at_timezone") && isColumnAtUtc(operands) -> ZONED_LOCAL_TIME;
             case Operation.Named named
             when named.name().equals("at_timezone") ->
                 convertTime(
                         getValue(operands.getFirst()), !new TimeZones(this).convertsFromInstant(operands.getFirst()));
+            // The described type of a result must not depend on the value of a parameter.
+            case Operation.Named named
+            when named.name().equals("date_trunc")
+                    && containsParameter(operands.getFirst())
+                    && getValue(operands.getLast()).isInstant() -> ZONED_LOCAL_TIME;
             case Operation.Named named -> deriveOrigins(named.name(), listValues(operands), value);
             case Operation.Cast _ -> mergeOrigins(listValues(operands), value);
             case Operation.Placeholder placeholder
@@ -78,6 +92,36 @@ final class ValueOrigins {
         valuesByNode.put(node, new TrackedValue(value, origins));
     }
 
+    /** Returns whether PostgreSQL casts {@code time} to {@code timestamptz} in the zone of the session. */
+    private boolean hasLocalFields(RexNode time) {
+        TrackedValue source = getValue(time);
+        if (source.hasOrigin()) {
+            return source.isLocalTime()
+                    || source.value().type().equals(Type.DATE)
+                    || source.origins().equals(Set.of(Origin.CONSTANT_TIME));
+        }
+        return !containsParameter(time)
+                && !LocalComparison.endsWithOffset(source.value())
+                && !(source.value() instanceof Expression.ColumnReference column
+                        && context.columns.findDefinition(column) instanceof Expression.Literal);
+    }
+
+    private boolean containsParameter(RexNode node) {
+        return ExpressionBinder.findOperation(node) instanceof Operation.Placeholder placeholder
+                ? context.source.isParameter(placeholder.lineNumber())
+                : ExpressionBinder.getOperands(node).stream().anyMatch(this::containsParameter);
+    }
+
+    /** A column without a cast may hold instants, which AT TIME ZONE converts to local times. */
+    private boolean isColumnAtUtc(List<RexNode> operands) {
+        return getValue(operands.getFirst()).origins().equals(Set.of(Origin.LOCAL_TIME))
+                && !(ExpressionBinder.findOperation(operands.getFirst()) instanceof Operation.Cast)
+                && !new TimeZones(this).convertsFromInstant(operands.getFirst())
+                && getValue(operands.getLast()).value() instanceof Expression.Literal zone
+                && !containsParameter(operands.getLast())
+                && "UTC".equalsIgnoreCase(zone.text());
+    }
+
     private Origin getTimestampOrigin(int lineNumber) {
         if (context.source.readLiteral(lineNumber).type().equals(Type.TIMESTAMPTZ)) {
             return Origin.INSTANT;
@@ -89,7 +133,11 @@ final class ValueOrigins {
     static Set<Origin> deriveOrigins(String name, List<TrackedValue> operands, Expression result) {
         return switch (name) {
             case "now", "current_timestamp" -> Set.of(Origin.CLOCK);
-            case "to_timestamp" -> Set.of(Origin.INSTANT);
+            case "to_timestamp" -> operands.size() == 1 ? Set.of(Origin.INSTANT) : ZONED_LOCAL_TIME;
+            case "date_trunc" ->
+                operands.getLast().isInstant() && isDateUnit(operands.getFirst().value())
+                        ? ZONED_LOCAL_TIME
+                        : mergeOrigins(operands, result);
             case "localtimestamp" -> Set.of(Origin.CONSTANT_TIME);
             case "/", "avg" ->
                 result.type().kind() == Type.Kind.DECIMAL ? Set.of(Origin.QUOTIENT) : mergeOrigins(operands, result);
@@ -109,9 +157,28 @@ final class ValueOrigins {
         if (!Types.isTemporal(result.type())) {
             return hasQuotient && Arithmetic.holdsQuotient(result.type()) ? Set.of(Origin.QUOTIENT) : Set.of();
         }
+        if (result.type().equals(Type.TIMESTAMP) && hasInstantAsDefault(sources)) {
+            return ZONED_LOCAL_TIME;
+        }
         return result.type().equals(Type.DATE) || origins.equals(Set.of(Origin.CONSTANT_TIME))
                 ? convertTime(new TrackedValue(result, origins), /* isInstant= */ false)
                 : origins;
+    }
+
+    private static boolean isDateUnit(Expression unit) {
+        return unit instanceof Expression.Literal literal
+                && literal.getValue() instanceof String name
+                && name.matches("(?i)(day|week|month|quarter|year|decade|centur|millenni).*");
+    }
+
+    /** Returns whether the first typed one of {@code sources} is a local time, and any is an instant. */
+    private static boolean hasInstantAsDefault(List<TrackedValue> sources) {
+        return sources.stream().anyMatch(TrackedValue::isInstant)
+                && sources.stream()
+                        .filter(TrackedValue::hasOrigin)
+                        .limit(1)
+                        .anyMatch(
+                                first -> first.isLocalTime() || first.origins().equals(Set.of(Origin.CONSTANT_TIME)));
     }
 
     private static Set<Origin> convertTime(TrackedValue source, boolean isInstant) {

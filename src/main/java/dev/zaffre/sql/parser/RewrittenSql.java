@@ -43,6 +43,10 @@ public record RewrittenSql(
         return token.kind() == Token.Kind.PARAMETER ? parameters.getValue(token) : Literals.read(token);
     }
 
+    public boolean isParameter(int lineNumber) {
+        return getToken(lineNumber).kind() == Token.Kind.PARAMETER;
+    }
+
     /** Returns the entry of {@link ClientOffsets} for the placeholder at {@code lineNumber}. */
     public Optional<ZoneOffset> findOffset(int lineNumber) {
         return Optional.of(getToken(lineNumber))

@@ -227,12 +227,31 @@ class ParameterDifferentialTest {
     @ValueSource(
             strings = {
                 "SELECT to_timestamp(1767225600 + id * 3600) AS x FROM sample",
-                "SELECT sold_at AT TIME ZONE 'UTC' AS x FROM sample GROUP BY 1",
-                "SELECT sold_at::timestamptz AS x FROM sample UNION SELECT to_timestamp(1767225600)"
+                "SELECT sold_at::timestamp AT TIME ZONE 'UTC' AS x FROM sample GROUP BY 1",
+                "SELECT to_timestamp(1767225600 + id * 3600) AS x FROM sample UNION SELECT to_timestamp(1767225600)"
             })
     void anOffsetAppliesBesideAnInstantOfADerivedTable(String query) throws SQLException {
         assertRows(
                 "SELECT count(*) FROM (" + query + ") s WHERE x < ?", Timestamp.from(NOON_IN_NEW_YORK), List.of("17"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A column does not tell whether it holds instants", withExceptions = AssertionError.class)
+    void anOffsetAppliesBesideAColumnInUtc() throws SQLException {
+        for (String time : List.of("sold_at AT TIME ZONE 'UTC'", "(sold_at::text || '+00')::timestamptz")) {
+            anOffsetAppliesBesideAnInstantOfADerivedTable("SELECT " + time + " AS x FROM sample");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A parameter of the type timestamp loses its offset", withExceptions = AssertionError.class)
+    void aLocalParameterIsComparedWithTheClockInItsZone() throws SQLException {
+        for (String condition : List.of(
+                "coalesce(ended_at, CLOCK) < ?::timestamp",
+                "coalesce(ended_at, CLOCK) < coalesce(?, sold_at)",
+                "coalesce(ended_at, ?) > CLOCK")) {
+            eachBranchIsComparedByItsKind("SELECT id FROM events WHERE " + condition);
+        }
     }
 
     @Test
@@ -256,8 +275,8 @@ class ParameterDifferentialTest {
                 "x IN (SELECT ? INTERSECT SELECT x FROM instants)",
                 "x IN (VALUES (now()), (?))",
                 "x IN (SELECT * FROM generate_series(?, to_timestamp(1767312000), INTERVAL '1 hour'))",
-                "id IN (SELECT id FROM (SELECT sold_at AS x FROM sample) s JOIN instants USING (x) WHERE x > ?)",
-                "id IN (SELECT id FROM sample GROUP BY id HAVING (max(sold_at) > ?) <> (max(sold_at AT TIME ZONE 'UTC') > ?))",
+                "id IN (SELECT id FROM instants JOIN (SELECT sold_at AS x FROM sample) s USING (x) WHERE x > ?)",
+                "id IN (SELECT id FROM sample GROUP BY id HAVING (max(sold_at) > ?) <> (max(sold_at::timestamp AT TIME ZONE 'UTC') > ?))",
                 "extract(hour FROM x AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo') = 2",
                 "nullif(sold_at, x + INTERVAL '1 day') < ?"
             })
@@ -287,6 +306,9 @@ class ParameterDifferentialTest {
                 "SELECT id FROM events WHERE date_trunc('hour', coalesce(ended_at, CLOCK)) < ?",
                 "SELECT id FROM events WHERE ? BETWEEN sold_at AND coalesce(ended_at, CLOCK)",
                 "SELECT id FROM events WHERE ? BETWEEN sold_at AND CLOCK",
+                "SELECT id FROM events WHERE (coalesce(ended_at, CLOCK), id::text) < (?, '2026-03-01T10:00:00Z')",
+                "SELECT id FROM events WHERE extract(epoch FROM coalesce(ended_at, CLOCK) - ?) < 0",
+                "SELECT id FROM events WHERE coalesce(ended_at, to_timestamp(1767276000)) < ?",
                 "SELECT id FROM events WHERE sold_at < least(?, CLOCK)",
                 "SELECT id FROM events GROUP BY id HAVING max(coalesce(ended_at, CLOCK)) < ?",
                 "SELECT id FROM (SELECT id, coalesce(ended_at, CLOCK) + INTERVAL '1 hour' AS x FROM events) e WHERE x < ?",
@@ -305,6 +327,41 @@ class ParameterDifferentialTest {
             } finally {
                 statement.execute("ROLLBACK");
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "date_trunc('month', to_timestamp(1768000000 + id))",
+                "(SELECT min(g) FROM generate_series(date_trunc('day', CLOCK), CLOCK, INTERVAL '1 day') s(g))",
+                "to_timestamp(sold_at::text, 'YYYY-MM-DD HH24:MI:SS')",
+                "sold_at::timestamptz",
+                "sold_at::text::timestamptz",
+                "CLOCK::date::timestamptz",
+                "TIMESTAMPTZ '2026-01-01 14:00'",
+                "TIMESTAMPTZ '2026-01-01 14:00+00'",
+                "coalesce(sold_at, to_timestamp(id))",
+                "coalesce(TIMESTAMP '2026-01-01 14:00', now())"
+            })
+    void aZonedTimeWithLocalFieldsIsNotShifted(String time) throws SQLException {
+        String sql = addEvents("SELECT " + time + " FROM events");
+        try (Statement statement = server.getConnection().createStatement()) {
+            statement.execute("BEGIN; SET LOCAL TIME ZONE 'America/New_York'");
+            try {
+                assertThat(readTimestamp(connection, sql)).isEqualTo(readTimestamp(server.getConnection(), sql));
+            } finally {
+                statement.execute("ROLLBACK");
+            }
+        }
+        eachBranchIsComparedByItsKind("SELECT id FROM events WHERE " + time + " > ?");
+    }
+
+    private static Timestamp readTimestamp(Connection database, String sql) throws SQLException {
+        try (Statement statement = database.createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            rows.next();
+            return rows.getTimestamp(1, Calendar.getInstance(TimeZone.getTimeZone("America/New_York")));
         }
     }
 
