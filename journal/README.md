@@ -26,6 +26,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A clustered import expanded dictionary strings without a limit](clustered-import-exceeded-memory.md)
 - [A cold cluster admitted queries that then timed out](cold-cluster-admitted-too-much.md)
 - [A command waited a day for a silent coordinator](silent-coordinator-blocks-command.md)
+- [A comparison with the clock converted text, and missed other spellings](clock-comparison-spellings.md)
 - [A coordinator's stalled disk went unnoticed](coordinator-disk-stall.md)
 - [A damaged copy stayed in service after a repair had failed on it](damaged-repair-source.md)
 - [A deleted `images/` failed joins until a restart](deleted-scratch-directory.md)
@@ -89,6 +90,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A substitute with the last copy was drained](drain-ignored-hung-substitute.md)
 - [A suspended export failed when a profile changed](suspended-lookup-export-failed.md)
 - [A suspended sort lost its space to younger queries](suspended-sort-lost-its-space.md)
+- [A suspension failed a sort if the coordinator's disk was full](suspension-with-a-full-disk.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)
 - [A truncated page looked complete](truncated-http-pages.md)
@@ -167,7 +169,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Planning one statement exhausted the heap](planning-exhausted-heap.md)
 - [PostgreSQL clients that read wide rows were reset](postgres-wide-rows-reset-readers.md)
 - [Prepared statements and Flight uploads exhausted the heap](client-heap.md)
+- [Queries failed with `LOOKUP_FAILED` after the store had recovered](lookups-failed-after-recovery.md)
 - [Regressions of the import fixes](import-fix-regressions.md)
+- [Results described as timestamptz shifted dates and local times](zoned-results-with-local-fields.md)
 - [Resumption depended on the order of rows](resumption-depended-on-row-order.md)
 - [Rewriting a long catalog query allocated too much](catalog-query-allocation.md)
 - [Signing out of the page while offline left the SQL visible](offline-sign-out.md)
@@ -210,6 +214,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`date_trunc(?, t)` failed after several executions](described-constant-parameter.md)
 - [`retail-cluster` advised deleting stored tables](retail-cluster-advised-deleting-tables.md)
 - [`table list` answered before a change in doubt was decided](table-list-before-a-change-was-decided.md)
+- [corr of a constant and NaN was NaN](corr-of-constant-and-nan.md)
 - [pgjdbc rounded a decimal to an earlier execution's scale](pgjdbc-decimal-scale.md)
 - [pgjdbc's offset still applied in nested expressions](pgjdbc-offset-in-nested-expressions.md)
 - [pgjdbc's timestamps were shifted by the JVM's offset](pgjdbc-timestamp-offset.md)
