@@ -153,6 +153,7 @@ final class StorageCluster implements AutoCloseable {
                                                     request.tableName(),
                                                     root.resolve(id).resolve(request.directory()))
                                             .convert(new StorageDirectory(root.resolve(id)).createStagingDirectory())
+                                            .withDistinctIds()
                                             .createManifest(0),
                                     Set.of(),
                                     Map.of()));
