@@ -8,7 +8,13 @@
 
 **Fix.** A field that is text in all listed rows keeps its values. A field of a difference counts as a comparison. The cost was not measured.
 
-**Open.** In `?::timestamp`, `coalesce(?, sold_at)` and `coalesce(ended_at, ?)`, the parameter is a `timestamp`, whose offset is dropped
-before it meets the clock. No fix was attempted; a session with a time zone would be one.
+**Second fix.** In `?::timestamp`, `coalesce(?, sold_at)` and `coalesce(ended_at, ?)`, the parameter is a `timestamp`, whose offset was dropped
+before it met the clock. `LocalTimeParameters` now records what it is compared with. If pgjdbc starts its session outside UTC, the offset
+applies beside an instant, and goes to `LocalComparison` beside a column with the clock as its default. The cost was not measured.
 
-**Tests.** `ParameterDifferentialTest.eachBranchIsComparedByItsKind`. `aLocalParameterIsComparedWithTheClockInItsZone` is expected to fail.
+**Open.** A column is compared with the clock in UTC, also in the other rows of `coalesce(ended_at, ?) > now()`. A `timestamp` parameter is
+not followed through a derived table or `date_trunc`. A session with a time zone was considered, but not built: the catalog does not record
+which columns hold instants, so it would shift `instant_column < now()`, which is right today, and the released manual promises UTC.
+
+**Tests.** `ParameterDifferentialTest.eachBranchIsComparedByItsKind` and `aLocalParameterIsComparedWithTheClockInItsZone`.
+`aLocalColumnIsComparedWithTheClockInTheClientZone` is expected to fail.

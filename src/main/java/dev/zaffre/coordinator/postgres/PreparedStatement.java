@@ -8,6 +8,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
+import dev.zaffre.sql.parser.ParameterContexts.Comparand;
 import dev.zaffre.sql.parser.ParameterContexts.ContextType;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -40,6 +41,9 @@ final class PreparedStatement {
 
     /** Those of {@link #localTimeIndexes} that also meet an instant, and so need their offsets too. */
     private final BitSet besideClockIndexes = new BitSet();
+
+    /** The inferred {@code timestamp} parameters of pgjdbc whose offsets apply, because they are compared with instants. */
+    private final BitSet instantIndexes = new BitSet();
 
     private final long byteCount;
     /** The tables from which types were inferred. The catalog returns the same list until a table changes. */
@@ -123,6 +127,7 @@ final class PreparedStatement {
         for (int index = 0; index < values.size(); index++) {
             int oid = parameterOids.get(index);
             if (!besideClockIndexes.get(index)
+                    && !instantIndexes.get(index)
                     && (oid == PostgresType.DATE.getOid() || oid == PostgresType.TIMESTAMP.getOid())) {
                 values.set(index, removeOffset(index, texts.get(index)));
             }
@@ -197,12 +202,15 @@ final class PreparedStatement {
             ContextType context = description.getContextType(index);
             parameterOids.set(index, getOid(index, PostgresType.from(context)));
             inferredIndexes.set(index);
-            localTimeIndexes.set(index, runner.isJdbcClient() && context.isLocalTime());
+            Comparand comparand = runner.isJdbcClientOutsideUtc() ? context.comparand() : Comparand.OTHER;
+            boolean meetsClock = comparand == Comparand.LOCAL_TIME_OR_CLOCK;
+            instantIndexes.set(index, comparand == Comparand.INSTANT);
+            localTimeIndexes.set(index, meetsClock || (runner.isJdbcClient() && context.isLocalTime()));
             besideClockIndexes.set(
                     index,
                     localTimeIndexes.get(index)
                             && context.type().equals(Type.TIMESTAMP)
-                            && (context.isBesideClock() || context.isZoned()));
+                            && (meetsClock || context.isBesideClock() || context.isZoned()));
         }
         return description;
     }
@@ -212,6 +220,7 @@ final class PreparedStatement {
         inferredIndexes.clear();
         localTimeIndexes.clear();
         besideClockIndexes.clear();
+        instantIndexes.clear();
         areParametersDescribed = false;
     }
 
@@ -227,6 +236,10 @@ final class PreparedStatement {
                 ? getOid(index, PostgresType.TEXT)
                 : parameterOids.get(index);
         if (!arrayIndexes.get(index)) {
+            if (instantIndexes.get(index)) {
+                return ParameterDecoder.decodeValue(
+                        index, PostgresType.TIMESTAMPTZ.getOid(), formats.isBinary(index), bytes);
+            }
             return localTimeIndexes.get(index) && !formats.isBinary(index)
                     ? decodeLocalTime(index, oid, bytes)
                     : ParameterDecoder.decodeValue(index, oid, formats.isBinary(index), bytes);

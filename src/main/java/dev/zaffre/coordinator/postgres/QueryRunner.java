@@ -59,6 +59,10 @@ final class QueryRunner {
         return parameters.isJdbcClient();
     }
 
+    boolean isJdbcClientOutsideUtc() {
+        return parameters.isJdbcClientOutsideUtc();
+    }
+
     List<TableSchema> listTables() {
         return catalog.listTables();
     }

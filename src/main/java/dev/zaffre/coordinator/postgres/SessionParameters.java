@@ -36,6 +36,7 @@ final class SessionParameters {
     private final String userName;
     private final String databaseName;
     private final boolean isJdbcClient;
+    private final String clientZone;
     private final Map<SessionParameter, String> initialValues = new EnumMap<>(SessionParameter.class);
     private final Map<SessionParameter, String> committedValues = new EnumMap<>(SessionParameter.class);
     private final Map<SessionParameter, String> uncommittedValues = new EnumMap<>(SessionParameter.class);
@@ -49,6 +50,7 @@ final class SessionParameters {
         databaseName = startupParameters.getOrDefault("database", "zaffre");
         // pgjdbc always sends these two, whereas libpq writes them in lower case.
         isJdbcClient = startupParameters.containsKey("TimeZone") && startupParameters.containsKey("DateStyle");
+        clientZone = startupParameters.getOrDefault("TimeZone", "UTC");
         for (SessionParameter parameter : SessionParameter.values()) {
             initialValues.put(parameter, parameter.getDefaultValue());
         }
@@ -62,6 +64,10 @@ final class SessionParameters {
 
     boolean isJdbcClient() {
         return isJdbcClient;
+    }
+
+    boolean isJdbcClientOutsideUtc() {
+        return isJdbcClient && !clientZone.matches("(Etc/)?(UTC|GMT)");
     }
 
     /** Without a {@code value}, it restores the one from the start of the session. */

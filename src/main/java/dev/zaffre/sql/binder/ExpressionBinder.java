@@ -139,7 +139,7 @@ final class ExpressionBinder {
         return enclosingComparison == null ? value : enclosingComparison.convertOperand(trackNode(node));
     }
 
-    private static boolean comparesOperands(String name, List<RexNode> operands) {
+    static boolean comparesOperands(String name, List<RexNode> operands) {
         return ParameterTypes.isComparison(name)
                 || (FIELD_FUNCTIONS.contains(name) && operands.size() == 2 && isDifference(operands.getLast()))
                 || name.endsWith("in array")
@@ -462,7 +462,7 @@ final class ExpressionBinder {
         return Interval.subtract(times.getFirst(), times.getLast()).toMicroseconds();
     }
 
-    private static boolean isDifference(RexNode node) {
+    static boolean isDifference(RexNode node) {
         List<RexNode> terms = getOperands(node);
         return hasName(node, "-") && terms.size() == 2 && terms.stream().noneMatch(ExpressionBinder::isInterval);
     }

@@ -41,7 +41,11 @@ final class LocalComparison {
     /** Stands for whether a value that may be of either kind is an instant. */
     private final ColumnReference assumesInstant;
 
-    private LocalComparison(BindContext context, ZoneOffset offset) {
+    /** Whether a parameter is cast to {@code timestamp}, which makes a value of an unknown kind a local time. */
+    private final boolean hasCastParameter;
+
+    private LocalComparison(BindContext context, ZoneOffset offset, boolean hasCastParameter) {
+        this.hasCastParameter = hasCastParameter;
         this.context = context;
         offsetMicros = TimeUnit.SECONDS.toMicros(offset.getTotalSeconds());
         assumesInstant = context.columns.create(Type.BOOLEAN);
@@ -62,7 +66,8 @@ final class LocalComparison {
                                 : Long.MAX_VALUE))
                 .flatMap(context.source::findOffset)
                 .filter(offset -> !offset.equals(ZoneOffset.UTC))
-                .map(offset -> new LocalComparison(context, offset))
+                .map(offset -> new LocalComparison(
+                        context, offset, operands.stream().anyMatch(operand -> castsParameter(context, operand))))
                 .orElse(null);
     }
 
@@ -134,7 +139,7 @@ final class LocalComparison {
     Expression rejectAmbiguity(Expression result) {
         Expression asLocalTime = Scalars.substitute(result, Map.of(assumesInstant, Scalars.FALSE));
         Expression asInstant = Scalars.substitute(result, Map.of(assumesInstant, Scalars.TRUE));
-        return asLocalTime.equals(asInstant)
+        return hasCastParameter || asLocalTime.equals(asInstant)
                 ? asLocalTime
                 : choose(
                         Scalars.test(ScalarFunction.IS_NOT_DISTINCT_FROM, asLocalTime, asInstant),
@@ -201,6 +206,18 @@ final class LocalComparison {
         return forwardsOperands(node)
                 ? ExpressionBinder.getOperands(node).stream().flatMap(LocalComparison::listPlaceholderLines)
                 : Stream.empty();
+    }
+
+    private static boolean castsParameter(BindContext context, RexNode node) {
+        return forwardsOperands(node)
+                && ExpressionBinder.getOperands(node).stream()
+                        .anyMatch(operand ->
+                                ExpressionBinder.findOperation(operand) instanceof Operation.Placeholder placeholder
+                                        ? ExpressionBinder.findOperation(node) instanceof Operation.Cast
+                                                && context.source
+                                                        .findOffset(placeholder.lineNumber())
+                                                        .isPresent()
+                                        : castsParameter(context, operand));
     }
 
     private static boolean hasOffsets(BindContext context) {

@@ -10,6 +10,7 @@ import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
+import dev.zaffre.sql.parser.ParameterContexts.Comparand;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -66,8 +67,54 @@ final class LocalTimeParameters {
                         // The call may have folded to a parameter, which an enclosing cast must not give a type.
                         ParameterContexts.recordCast(value, Type.VARCHAR);
                     }
+                } else if (ExpressionBinder.comparesOperands(named.name(), operands)) {
+                    recordComparands(operands);
+                    operands.stream()
+                            .filter(ExpressionBinder::isDifference)
+                            .forEach(difference -> recordComparands(ExpressionBinder.getOperands(difference)));
                 }
             }
+            case null, default -> {}
+        }
+    }
+
+    /** Records the instants that parameters meet when the first of {@code operands} is compared with the others. */
+    private void recordComparands(List<RexNode> operands) {
+        if (operands.stream().allMatch(operand -> ExpressionBinder.hasName(operand, "row"))) {
+            List<List<RexNode>> rows = Lists.transform(operands, ExpressionBinder::getOperands);
+            IntStream.range(0, rows.getFirst().size())
+                    .forEach(index -> recordComparands(Lists.transform(rows, row -> row.get(index))));
+        } else if (origins.listValues(operands).size() == operands.size()) {
+            List<RexNode> others = operands.subList(1, operands.size());
+            others.forEach(other -> recordComparand(other, classifyComparand(operands.getFirst())));
+            if (others.stream().map(this::classifyComparand).distinct().count() == 1) {
+                recordComparand(operands.getFirst(), classifyComparand(others.getFirst()));
+            }
+        }
+    }
+
+    private Comparand classifyComparand(RexNode node) {
+        TrackedValue time = origins.getValue(node);
+        if (!time.isInstant()) {
+            return Comparand.OTHER;
+        }
+        return time.isLocalTime() ? Comparand.LOCAL_TIME_OR_CLOCK : Comparand.INSTANT;
+    }
+
+    /** Records {@code comparand} for each parameter that supplies the value of {@code node}. */
+    private void recordComparand(RexNode node, Comparand comparand) {
+        List<RexNode> operands = ExpressionBinder.getOperands(node);
+        switch (ExpressionBinder.findOperation(node)) {
+            case Operation.Placeholder _ ->
+                findValues(List.of(node)).forEach(value -> ParameterContexts.recordComparand(value, comparand));
+            case Operation.Cast cast
+            when cast.target().name().equals("timestamp") -> recordComparand(operands.getFirst(), comparand);
+            case Operation.Named named
+            when comparand == Comparand.INSTANT && named.name().matches("coalesce|ifnull|least|greatest|case|[+-]") ->
+                operands.forEach(operand -> recordComparand(operand, comparand));
+            // LocalComparison converts the clock in all rows, so the parameter must supply the value in all rows.
+            case Operation.Named named
+            when named.name().matches("coalesce|ifnull|[+-]") -> recordComparand(operands.getFirst(), comparand);
             case null, default -> {}
         }
     }

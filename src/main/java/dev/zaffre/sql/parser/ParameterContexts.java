@@ -31,9 +31,19 @@ public final class ParameterContexts {
      *
      * @param isLocalTime whether an enclosing expression uses the value as a time without a zone
      * @param isBesideClock whether that local time may also be the clock, as in {@code coalesce(ended_at, now())}
+     * @param comparand what all references to a TIMESTAMP that is not zoned are compared with
      */
-    public record ContextType(Type type, boolean isZoned, boolean isLocalTime, boolean isBesideClock) {
-        public static final ContextType TEXT = new ContextType(Type.VARCHAR, false, false, false);
+    public record ContextType(
+            Type type, boolean isZoned, boolean isLocalTime, boolean isBesideClock, Comparand comparand) {
+        public static final ContextType TEXT = new ContextType(Type.VARCHAR, false, false, false, Comparand.OTHER);
+    }
+
+    /** The kind of the other operand of a comparison. */
+    public enum Comparand {
+        INSTANT,
+        /** A local time in some rows and the clock in others, as in {@code coalesce(ended_at, now())}. */
+        LOCAL_TIME_OR_CLOCK,
+        OTHER
     }
 
     private static final class Reference {
@@ -47,6 +57,8 @@ public final class ParameterContexts {
         boolean isLocalTime;
         /** Whether the instant beside the reference is a local time with the clock as its default. */
         boolean isBesideLocalTime;
+
+        Comparand comparand = Comparand.OTHER;
 
         Reference(int parameterIndex) {
             this.parameterIndex = parameterIndex;
@@ -80,6 +92,13 @@ public final class ParameterContexts {
                         reference.isLocalTime || (reference.isBesideLocalTime && Type.TIMESTAMP.equals(reference.type)))
                 .map(reference -> reference.parameterIndex)
                 .collect(Collectors.toSet());
+        Map<Integer, Comparand> comparandsByIndex = references.stream()
+                .collect(Collectors.toMap(
+                        reference -> reference.parameterIndex,
+                        reference -> !reference.isZoned && Type.TIMESTAMP.equals(reference.type)
+                                ? reference.comparand
+                                : Comparand.OTHER,
+                        (first, later) -> first == later ? first : Comparand.OTHER));
         for (Reference reference : references) {
             if (reference.type != null) {
                 boolean isDivided =
@@ -90,13 +109,15 @@ public final class ParameterContexts {
                                 reference.type,
                                 reference.isZoned && reference.type.equals(Type.TIMESTAMP),
                                 localTimeIndexes.contains(reference.parameterIndex),
-                                reference.isBesideLocalTime),
+                                reference.isBesideLocalTime,
+                                comparandsByIndex.getOrDefault(reference.parameterIndex, Comparand.OTHER)),
                         (first, later) -> !isDivided && losesDigits(first.type(), later.type()) ? later : first);
             }
         }
         return IntStream.range(0, suggestedTypes.size())
                 .mapToObj(index -> typesByIndex.getOrDefault(
-                        index, new ContextType(Type.VARCHAR, false, localTimeIndexes.contains(index), false)))
+                        index,
+                        new ContextType(Type.VARCHAR, false, localTimeIndexes.contains(index), false, Comparand.OTHER)))
                 .toList();
     }
 
@@ -133,6 +154,10 @@ public final class ParameterContexts {
     /** Records that {@code value} is compared with both a local time and an instant, as in BETWEEN. */
     public static void recordBesideClock(Expression value) {
         findReference(value).ifPresent(reference -> reference.isBesideLocalTime = true);
+    }
+
+    public static void recordComparand(Expression value, Comparand comparand) {
+        findReference(value).ifPresent(reference -> reference.comparand = comparand);
     }
 
     /** Forgets the references to times, before the statement is bound again with other types. */

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -243,15 +244,48 @@ class ParameterDifferentialTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "A parameter of the type timestamp loses its offset", withExceptions = AssertionError.class)
-    void aLocalParameterIsComparedWithTheClockInItsZone() throws SQLException {
-        for (String condition : List.of(
-                "coalesce(ended_at, CLOCK) < ?::timestamp",
-                "coalesce(ended_at, CLOCK) < coalesce(?, sold_at)",
-                "coalesce(ended_at, ?) > CLOCK")) {
-            eachBranchIsComparedByItsKind("SELECT id FROM events WHERE " + condition);
+    @ParameterizedTest
+    @CsvFileSource(resources = "/postgres/clock-conditions.txt", delimiter = '|')
+    void aLocalParameterIsComparedWithTheClockInItsZone(String condition) throws SQLException {
+        String sql = addEvents("SELECT id FROM events WHERE " + condition);
+        Timestamp value = Timestamp.from(NOON_IN_NEW_YORK);
+        try (Statement statement = server.getConnection().createStatement()) {
+            statement.execute("BEGIN; SET LOCAL TIME ZONE 'America/New_York'");
+            try (Connection extended = connectFromNewYork("extended");
+                    Connection simple = connectFromNewYork("simple")) {
+                List<String> expectedRows = readRows(server.getConnection(), sql, value);
+                for (int execution = 1; execution <= EXECUTION_COUNT; execution++) {
+                    assertThat(readRows(extended, sql, value)).as(condition).isEqualTo(expectedRows);
+                }
+                assertThat(readRows(simple, sql, value))
+                        .as("%s inlined", condition)
+                        .isEqualTo(expectedRows);
+            } finally {
+                statement.execute("ROLLBACK");
+            }
         }
+    }
+
+    /** The driver sends the default zone of the JVM as a startup parameter. */
+    private static Connection connectFromNewYork(String queryMode) throws SQLException {
+        TimeZone defaultZone = TimeZone.getDefault();
+        TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+        try {
+            return DriverManager.getConnection(connection.getMetaData().getURL() + "&preferQueryMode=" + queryMode);
+        } finally {
+            TimeZone.setDefault(defaultZone);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A column is compared with the clock in UTC", withExceptions = AssertionError.class)
+    void aLocalColumnIsComparedWithTheClockInTheClientZone() throws SQLException {
+        aLocalParameterIsComparedWithTheClockInItsZone("coalesce(ended_at, ?) > CLOCK");
+    }
+
+    @Test
+    void aCastParameterIgnoresItsOffsetInAUtcSession() throws SQLException {
+        anIndirectlyUsedTimestampHasTheSameMeaning(addEvents("SELECT id FROM events WHERE CLOCK < ?::timestamp"));
     }
 
     @Test
