@@ -225,6 +225,12 @@ class ExpectedValueTest {
     }
 
     @Test
+    @ExpectedToFail("The operator ~ has the precedence of LIKE, which is lower than that of ||")
+    void regexMatchAndConcatenationAssociateToTheLeft() throws IOException {
+        statementReturnsTrue("SELECT ('abc' ~ 'a' || 'b')::text = 'trueb'");
+    }
+
+    @Test
     void castQuotientIsAnExactIntervalFactor() throws IOException {
         statementReturnsTrue("SELECT (DATE '2026-01-01' + w * INTERVAL '7 days')::date = DATE '2026-01-03'"
                 + " FROM (SELECT (n / 7.0)::float8 AS w FROM generate_series(2, 2) g(n)) s");
