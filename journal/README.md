@@ -106,6 +106,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Admitted queries failed because others spilled](spills-failed-admitted-queries.md)
 - [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)
 - [An append just after an unmount wrote below the mount point](append-after-unmount.md)
+- [An append of an earlier release is stored again after a drain](earlier-append-repeated-after-drain.md)
 - [An append with a hidden file was stored again after an upgrade](repeated-append-with-hidden-file.md)
 - [An import of many wide files ended its worker](many-wide-files-end-worker.md)
 - [An import omitted the extra file of an absent worker](absent-worker-extra-file-omitted.md)
