@@ -84,6 +84,8 @@ final class Operators {
             case "in" -> Coercions.compareWithList(operands.getFirst(), operands.subList(1, operands.size()));
             case "like", "ilike" -> bindLike(operands, name.equals("ilike"));
             case "rlike" -> Functions.bind("regexp_like", operands);
+            case "irlike" ->
+                bind("rlike", List.of(operands.getFirst(), bind("||", List.of(toLiteral("(?i)"), operands.getLast()))));
             case "||" -> bindConcatenation(operands);
             case "case" -> bindCase(operands);
             default -> Functions.bind(name, operands);

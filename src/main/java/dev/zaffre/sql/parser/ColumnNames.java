@@ -26,7 +26,7 @@ final class ColumnNames {
     static final String ROW_MARKER = "row\nmarker";
 
     private static final String ANONYMOUS = "?column?";
-    private static final Pattern OPERATOR_NAME = Pattern.compile("and|or|not|in|i?like|(not|is|between) .*|\\W.*");
+    private static final Pattern OPERATOR_NAME = Pattern.compile("and|or|not|in|i?r?like|(not|is|between) .*|\\W.*");
 
     private final Map<String, String> namesByAlias = new HashMap<>();
     private final Set<SqlParserPos> referencePositions = new HashSet<>();

@@ -17,15 +17,7 @@ final class Desugarer {
     /** A sequence of words and symbols, and the tokens that it stands for. */
     private record Synonym(List<String> pattern, List<Token> replacement) {}
 
-    /** A longer pattern precedes its prefixes. */
     private static final List<Synonym> SYNONYMS = List.of(
-                    entry("! ~ ~ *", "not ilike"),
-                    entry("! ~ ~", "not like"),
-                    entry("! ~ *", "not ~ '(?i)' ||"),
-                    entry("! ~", "not ~"),
-                    entry("~ ~ *", "ilike"),
-                    entry("~ ~", "like"),
-                    entry("~ *", "~ '(?i)' ||"),
                     entry("distinct on (", "\"" + Operation.DISTINCT_ON + "\" ("),
                     entry("ignore nulls )", ") ignore nulls"),
                     entry("respect nulls )", ")"),

@@ -28,7 +28,7 @@ final class DialectRewriter {
     private static final long MAX_ROW_COUNT = 1L << 62;
 
     private static final Set<String> OPERATORS =
-            Set.of("and or not is in like ilike between + - * / % || ~ :: = <> != < <= > >=".split(" "));
+            Set.of("and or not is in like ilike between + - * / % || ~ ! :: = <> != < <= > >=".split(" "));
     static final Set<String> LITERAL_TYPES =
             Set.of("date", "time", "timestamp", "timestamptz", "decimal", "numeric", "uuid");
     private static final Pattern INTERVAL_UNIT =
@@ -182,12 +182,24 @@ final class DialectRewriter {
             case "!=" -> emit("<>", token);
             case ",", ".", "+", "-", "*", "/", "%", "||", "=", "<>", "<", "<=", ">", ">=" -> emit(token.text(), token);
             case ";" -> throw token.position().createError(ErrorCode.INVALID_SQL, "Only one statement is allowed");
-            case "~" -> emit("rlike", token);
+            case "~", "!" -> rewriteMatchOperator(token);
             case "[", "&", "|", "$" ->
                 throw token.position()
                         .createError(ErrorCode.UNSUPPORTED, "The symbol '" + token.text() + "' is not supported");
             default -> throw token.createSyntaxError();
         }
+    }
+
+    /** Emits {@code || '~*' ||} for {@code ~*}, because no other operator of Calcite has the precedence of {@code ||}. */
+    private void rewriteMatchOperator(Token first) {
+        String name = first.text();
+        while (peek(0).isAnyOf("~", "*") && ExpressionNormalizer.isMatchOperator(name + peek(0).text())) {
+            name += tokens.get(index++).text();
+        }
+        if (!ExpressionNormalizer.isMatchOperator(name)) {
+            throw first.createSyntaxError();
+        }
+        emit("|| '" + name + "' ||", first);
     }
 
     /** Returns the name of the group that the last token opens, if that has its own syntax. */

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
@@ -44,6 +45,17 @@ final class ExpressionNormalizer {
             SqlKind.GREATER_THAN_OR_EQUAL,
             SqlKind.SOME,
             SqlKind.ALL);
+
+    /** The names for the binder of the operators that have the precedence of || and match a pattern. */
+    private static final Map<String, String> NAMES_BY_MATCH_OPERATOR = Map.of(
+            "~", "rlike",
+            "!~", "not rlike",
+            "~*", "irlike",
+            "!~*", "not irlike",
+            "~~", "like",
+            "!~~", "not like",
+            "~~*", "ilike",
+            "!~~*", "not ilike");
 
     private final RewrittenSql source;
     private final ColumnNames columnNames;
@@ -79,6 +91,10 @@ final class ExpressionNormalizer {
 
     static String getName(SqlCall call) {
         return call.getOperator().getName().toLowerCase(Locale.ROOT);
+    }
+
+    static boolean isMatchOperator(String symbol) {
+        return NAMES_BY_MATCH_OPERATOR.containsKey(symbol);
     }
 
     /** Returns whether a normalized {@code expression} has an operation of {@code kind} outside of its subqueries. */
@@ -141,6 +157,17 @@ final class ExpressionNormalizer {
             return createCall(getName(left), call, normalizeAll(List.of(left.operand(0), comparison)));
         }
         String name = getName(call);
+        if (name.equals("||")
+                && call.operand(0) instanceof SqlCall left
+                && getName(left).equals("||")
+                && left.operand(1) instanceof SqlCharStringLiteral symbol
+                && isMatchOperator(symbol.getValueAs(String.class))) {
+            // DialectRewriter has emitted a ~ b as a || '~' || b. Its other string literals are line numbers.
+            return createCall(
+                    requireNonNull(NAMES_BY_MATCH_OPERATOR.get(symbol.getValueAs(String.class))),
+                    call,
+                    normalizeAll(List.of(left.operand(0), call.operand(1))));
+        }
         return switch (call.getKind()) {
             case AND, OR -> createCall(name, call, normalizeAll(flattenChain(call)));
             case ITEM -> {
@@ -179,26 +206,38 @@ final class ExpressionNormalizer {
     }
 
     private SqlNode normalizeArithmeticOperand(SqlNode operand) {
-        if (operand instanceof SqlCall call && call.getOperator().getName().equals("||") && isParenthesized(call)) {
+        SqlNode normalized = normalize(operand);
+        if (operand instanceof SqlCall call && isTextOperator(normalized) && isParenthesized(call)) {
             throw source.getPosition(call)
-                    .createError(ErrorCode.INVALID_SQL, "The result of || needs a cast for arithmetic");
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "The result of " + getName((SqlCall) normalized) + " needs a cast for arithmetic");
         }
-        return normalize(operand);
+        return normalized;
     }
 
-    /** Calcite gives || the precedence of *, and PostgreSQL one below +. Arithmetic on its result is never valid. */
+    /** Returns whether a normalized {@code node} is a call of || or of a match operator. */
+    private static boolean isTextOperator(SqlNode node) {
+        return node instanceof SqlCall call
+                && (getName(call).equals("||") || NAMES_BY_MATCH_OPERATOR.containsValue(getName(call)));
+    }
+
+    /**
+     * Calcite gives the text operators the precedence of *, and PostgreSQL one below +. Arithmetic on their results is never
+     * valid. The operator in {@code right} becomes the root, so that they still associate to the left.
+     */
     private SqlNode createArithmetic(String name, SqlCall original, SqlNode left, SqlNode right) {
-        if (left instanceof SqlCall joined && joined.getOperator().getName().equals("||")) {
+        if (right instanceof SqlCall joined && isTextOperator(joined)) {
             return createCall(
-                    "||",
-                    joined,
-                    List.of(joined.operand(0), createArithmetic(name, original, joined.operand(1), right)));
-        }
-        if (right instanceof SqlCall joined && joined.getOperator().getName().equals("||")) {
-            return createCall(
-                    "||",
+                    getName(joined),
                     joined,
                     List.of(createArithmetic(name, original, left, joined.operand(0)), joined.operand(1)));
+        }
+        if (left instanceof SqlCall joined && isTextOperator(joined)) {
+            return createCall(
+                    getName(joined),
+                    joined,
+                    List.of(joined.operand(0), createArithmetic(name, original, joined.operand(1), right)));
         }
         return createCall(name, original, List.of(left, right));
     }
