@@ -5,5 +5,6 @@
 - **Cause:** every window with keys dropped the order of its input, so `row_number()` and `lag()` over `PARTITION BY k` did too.
 - **Fix:** `WindowBuilder` makes that order the window's tie breakers.
 - **Cost:** such a window sorts by the derived table's keys as well. It was not measured.
-- **Not covered:** `DISTINCT ON` in a query that also has a window with keys reads the output of that window, which has no order.
-- **Test:** `PostgresDifferentialTest`, with `queries.sql`.
+- **Beside another window:** `DISTINCT ON` read the output of that window, which has no order, and so still returned arbitrary rows of a
+  table of 300,000. `WindowBinder` now keeps the order of its own input for all its windows.
+- **Tests:** `PostgresDifferentialTest`, with `queries.sql`, and `ExpectedValueTest.distinctOnBesideAWindowReadsTheOrderOfADerivedTable`.

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.parser.Operation;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ final class WindowBinder {
     private final List<ColumnReference> fields;
     private final Map<RexNode, Expression> results = new HashMap<>();
     private final ValueOrigins origins;
+    /** The order of the derived table, which the output of a window with keys no longer has. */
+    private final List<OrderKey> inputOrder;
+
     private Relation relation;
 
     WindowBinder(BindContext context, List<RexNode> projections, BoundRelation input) {
@@ -30,6 +34,7 @@ final class WindowBinder {
         this.projections = projections;
         this.fields = input.fields();
         this.relation = input.relation();
+        this.inputOrder = Relations.findOrder(relation);
     }
 
     /** Returns the binder of the select list, whose input has the windows' results and has passed {@code conditions}. */
@@ -74,7 +79,7 @@ final class WindowBinder {
             results.put(call, result);
             origins.recordWindow(call, result);
         }
-        relation = windows.build(binder.getInput(0));
+        relation = windows.build(binder.getInput(0), inputOrder);
     }
 
     private void collectNewWindows(RexNode expression, List<RexNode> calls) {

@@ -102,9 +102,14 @@ final class WindowBuilder {
 
     /** Returns {@code input} with the results. Its order breaks the ties of each window's keys. */
     Relation build(Relation input) {
+        return build(input, Relations.findOrder(input));
+    }
+
+    /** Returns {@code input} with the results. {@code sourceOrder}, which it may have lost, breaks the ties of each window's keys. */
+    Relation build(Relation input, List<OrderKey> sourceOrder) {
         boolean keepsOrder = results.keySet().stream().allMatch(new Keys(List.of(), List.of())::equals);
         Relation relation = Relations.extend(keepsOrder ? input : Relations.removeOrder(input), arguments);
-        List<OrderKey> inputOrder = Relations.findOrder(input).stream()
+        List<OrderKey> inputOrder = sourceOrder.stream()
                 .filter(key -> !isOuterColumn.test(key.column()))
                 .toList();
 
