@@ -5,8 +5,7 @@ An independent test of the SQL layer suspected that `> ALL (subquery)` is quadra
 
 **Cause.** `ExistenceJoins` reduced a subquery to its extremes only for a bare column, and not for the test whether a comparison is unknown.
 
-**Fix.** It also reduces expressions, and for that test keeps NULL as a group. An expression stays in the join if it has a variable divisor or a
-cast from text, or if it can fail and other conditions may exclude its rows. Those still compare all pairs.
+**Fix.** It also reduces expressions, and for that test keeps NULL as a group.
 
 **Cost.** None measured. The query took 3.3 s as the first of a new cluster, and three variants under 0.6 s.
 
@@ -15,9 +14,20 @@ cast from text, or if it can fail and other conditions may exclude its rows. Tho
 ## Errors without an outer row
 
 An independent test of this fix found that `EXISTS (... ln(b.id) > a.id)` failed on `ln(0)` although no outer row reached it, because the
-extremes are computed first. Logarithms, roots, powers, similar functions and narrowing integer casts now stay in the join, and so compare all pairs again.
+extremes are computed first.
 
-**Open.** Other errors, such as an overflow or a constant divisor of 0, still occur without an outer row. Excluding arithmetic would restore
-the quadratic query above. Guarding the extremes by a copy of the outer query was not attempted.
+**Failed attempt.** Leaving logarithms, variable divisors and similar operands in the join made them compare all pairs again, and an overflow
+still failed. Guarding the extremes by a copy of the outer query was rejected: not every outer query is repeatable.
 
-**Tests.** `ExpectedValueTest.existenceTestIsNotEvaluatedWithoutOuterRows`; `existenceTestDoesNotOverflowWithoutOuterRows` is expected to fail.
+**Fix.** The error is deferred. `CATCH_ERROR` gives a row's error as text, the extremes skip such rows, and each group keeps one error.
+`RETHROW_ERROR` raises it when an outer row reaches the group and the other rows have no match. The mask of a correlated subquery in a branch of
+`CASE` moves around the comparison. A random comparison with PostgreSQL 15 showed that an equality must be exempt from that.
+
+**Cost.** The operand is evaluated two or three times, and a batch with an error row by row: 300,000 rows that all fail took 0.5 s.
+`n >= ALL (SELECT ln(n + 1) ...)` over 300,000 rows took 0.5 s. `ScalarFunction` has two more constants.
+
+**Tests.** `PlanShapeTest.quantifiedComparisonReadsOnlyExtremes`; in `ExpectedValueTest`, `existenceTestIsNotEvaluatedWithoutOuterRows`,
+`existenceTestDoesNotOverflowWithoutOuterRows`, `errorOfAnOperandIsRaisedOnlyForTheKeysOfOuterRows` and `outerOperandIsNotEvaluatedForAnEmptySubquery`.
+
+**Open.** The same comparison found that the operand of an equality, which is a join key, still fails for rows that no outer row reaches.
+No fix was attempted. `errorOfAnEqualityOperandIsRaisedOnlyForTheKeysOfOuterRows` is expected to fail.

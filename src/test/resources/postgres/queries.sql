@@ -243,3 +243,17 @@ SELECT k * abs(2), k * abs(2) * 100 FROM numbers GROUP BY GROUPING SETS ((k), (k
 SELECT v, v::varchar(1), count(*) FROM numbers GROUP BY GROUPING SETS (v, CAST(v AS character varying(1)))
 SELECT v, v::int8, v::numeric(5, 1) FROM numbers GROUP BY GROUPING SETS (v, v::bigint, v::decimal(5, 1))
 SELECT v, v + 1, (2) * v FROM numbers GROUP BY GROUPING SETS (v, v + (1), 2 * v)
+
+-- The match operators have the precedence of ||
+SELECT 'abc' ~ 'a' || 'b', 'abc' !~ 'a' || 'b', 'abc' ~* 'A' || 'b', 'abc' !~* 'A' || 'b'
+SELECT 'abc' ~~ 'a' || '%', 'abc' !~~ 'a' || '%', 'abc' ~~* 'A' || '%', 'abc' !~~* 'A' || '%'
+SELECT 'abc' LIKE 'a' || '%', 'abc' NOT ILIKE 'A' || '%', 'abc' ~ ('a' || 'b'), 'a' || 'B' ~* '^ab$', 'a' || '~' || 'a'
+SELECT 'a' || k + 2 ~ '3', 'a' || k + 2 * 3 || 4 - 1 ~ 'a73', 'a' ~ 'a' || k + 2, 'a' || k + 2 || 3 FROM numbers
+SELECT 'a' ~ 'a' IN (true), 'a' ~ 'a' BETWEEN true AND true, 'a' ~ 'a' || 'b' LIKE 'tr%', NOT 'a' ~ 'b', true = 'a' ~ 'a'
+SELECT k FROM numbers WHERE k::text ~ '^' || '1'
+SELECT 1 + ('1' ~ '1')
+
+-- ALL and ANY over operands that can fail
+SELECT k, k > ALL (SELECT ln(x) FROM pairs WHERE y = k), k < ANY (SELECT 6 / x FROM pairs WHERE x > 1 AND y = k) FROM numbers
+SELECT k, CASE WHEN k <> 2 THEN k >= ALL (SELECT x / abs(y - 2) - 2 FROM pairs WHERE y = k AND x > 0) END FROM numbers
+SELECT k, CASE WHEN k > 1 THEN k = ANY (SELECT x - 1 FROM pairs WHERE y = k) END FROM numbers

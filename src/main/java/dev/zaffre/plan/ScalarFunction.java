@@ -146,7 +146,11 @@ public enum ScalarFunction {
     /** (POWER_SUMS of x, of y and of x * y, sum of PRODUCT_ERROR, DOUBLE count): the sum of the products of the deviations. */
     DEVIATION_PRODUCT_SUM,
     /** (result of EXACT_SUM or EXACT_POWER_SUMS): its sums in the form of a result of POWER_SUMS. */
-    ROUND_EXACT_SUMS;
+    ROUND_EXACT_SUMS,
+    /** The error that the argument raises for the row, as a VARCHAR; NULL if it raises none. */
+    CATCH_ERROR,
+    /** (result of CATCH_ERROR): raises that error. The result is a BOOLEAN, and so always NULL. */
+    RETHROW_ERROR;
 
     /** Returns whether this is one of the six comparisons that are NULL if an operand is. */
     public boolean isComparison() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
@@ -204,14 +205,13 @@ class ExpectedValueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ln(b.n)", "sqrt(b.n - 1)", "asin(b.n) + 1", "power(b.n, -1)", "b.n::smallint"})
+    @ValueSource(strings = {"ln(b.n)", "sqrt(b.n - 1)", "asin(b.n) + 1", "power(b.n, -1)", "b.n::smallint", "b.n / 0"})
     void existenceTestIsNotEvaluatedWithoutOuterRows(String operand) throws IOException {
         statementReturnsTrue("SELECT count(*) = 0 FROM numbers a WHERE a.n % 10 > 50"
                 + " AND EXISTS (SELECT 1 FROM numbers b WHERE " + operand + " > a.n)");
     }
 
     @Test
-    @ExpectedToFail("The extremes of an arithmetic operand are computed even if there is no outer row")
     void existenceTestDoesNotOverflowWithoutOuterRows() throws IOException {
         existenceTestIsNotEvaluatedWithoutOuterRows("b.n * 9223372036854775807");
     }
@@ -225,9 +225,40 @@ class ExpectedValueTest {
     }
 
     @Test
-    @ExpectedToFail("The operator ~ has the precedence of LIKE, which is lower than that of ||")
     void regexMatchAndConcatenationAssociateToTheLeft() throws IOException {
         statementReturnsTrue("SELECT ('abc' ~ 'a' || 'b')::text = 'trueb'");
+    }
+
+    @Test
+    void distinctOnBesideAWindowReadsTheOrderOfADerivedTable() throws IOException {
+        statementReturnsTrue(
+                "SELECT bool_and(n = last) FROM (SELECT DISTINCT ON (k) n, max(n) OVER (PARTITION BY k) AS last"
+                        + " FROM (SELECT n, n % 7 AS k FROM numbers ORDER BY k, n DESC) s) t");
+    }
+
+    @Test
+    void errorOfAnOperandIsRaisedOnlyForTheKeysOfOuterRows() throws IOException {
+        String sql = "SELECT count(*) = 1 FROM numbers a WHERE n %% 4 = %d AND n >= ALL"
+                + " (SELECT b.n * (b.n %% 4) / (b.n %% 4) FROM numbers b WHERE b.n %% 4 = a.n %% 4)";
+        statementReturnsTrue(sql.formatted(1));
+        assertThatThrownBy(() -> QueryRows.fetchAll(client, sql.formatted(0)))
+                .isInstanceOfSatisfying(
+                        ZaffreException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.ARITHMETIC_ERROR))
+                .hasMessageContaining("Division by zero");
+    }
+
+    @Test
+    @ExpectedToFail("The operand of an equality is a join key, which is computed for all rows of the subquery")
+    void errorOfAnEqualityOperandIsRaisedOnlyForTheKeysOfOuterRows() throws IOException {
+        statementReturnsTrue("SELECT count(*) = 1 FROM numbers a WHERE root = 1"
+                + " AND n IN (SELECT 1 / b.n FROM numbers b WHERE b.n = a.n)");
+    }
+
+    @Test
+    void outerOperandIsNotEvaluatedForAnEmptySubquery() throws IOException {
+        statementReturnsTrue(
+                "SELECT count(*) = 40000 FROM numbers WHERE ln(n) > ALL (SELECT root FROM numbers WHERE n % 10 > 50)");
     }
 
     @Test

@@ -63,6 +63,10 @@ class PlanShapeTest {
             strings = {
                 "amount > ALL (SELECT amount FROM sales)",
                 "sale_id >= ALL (SELECT sale_id - 1 FROM sales)",
+                "sale_id > ALL (SELECT ln(amount) FROM sales)",
+                "sale_id > ALL (SELECT 100 / amount FROM sales)",
+                "sale_id >= ALL (SELECT sale_id - 1 FROM sales WHERE store_id = s.store_id)",
+                "CASE WHEN amount > 0 THEN sqrt(amount) > ALL (SELECT sale_id - 1 FROM sales WHERE store_id = s.store_id) END",
                 "sale_id * 1.5 > ALL (SELECT sale_id FROM sales)",
                 "sale_id * 1.5 > ALL (SELECT sale_id FROM sales WHERE store_id = s.store_id)"
             })

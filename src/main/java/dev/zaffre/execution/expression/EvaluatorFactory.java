@@ -113,6 +113,10 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
                                         List.of(new ColumnReference(0, first.type())),
                                         call.type())),
                         scratch);
+            case CATCH_ERROR ->
+                new CatchErrorEvaluator(new EvaluatorFactory(memory, false).createSubsetEvaluator(first), scratch);
+            case RETHROW_ERROR ->
+                new KernelEvaluator(CatchErrorEvaluator::rethrowError, List.of(createEvaluator(first)), scratch);
             case UNIFORM_HASH ->
                 new UniformHashEvaluator(
                         arguments.stream().map(this::createEvaluator).toList(), scratch);

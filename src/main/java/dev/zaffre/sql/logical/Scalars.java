@@ -207,7 +207,8 @@ public final class Scalars {
     /** Returns the arguments that make {@code call} NULL when they are. */
     static List<Expression> listStrictArguments(Call call) {
         return switch (call.function()) {
-            case AND, OR, IS_NULL, IS_NOT_NULL, IS_NOT_DISTINCT_FROM, CASE, COALESCE, GREATEST, LEAST -> List.of();
+            case AND, OR, IS_NULL, IS_NOT_NULL, IS_NOT_DISTINCT_FROM, CASE, COALESCE, GREATEST, LEAST, CATCH_ERROR ->
+                List.of();
             case IN -> call.arguments().subList(0, 1);
             default -> call.arguments();
         };

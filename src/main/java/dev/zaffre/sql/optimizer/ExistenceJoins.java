@@ -3,6 +3,7 @@ package dev.zaffre.sql.optimizer;
 import static dev.zaffre.sql.logical.Scalars.or;
 import static dev.zaffre.sql.logical.Scalars.reads;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.AggregateCall.Function;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -18,7 +19,6 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,7 +59,8 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         }
         boolean testsUnknown = condition.function() == ScalarFunction.IS_NULL;
         if (!((testsUnknown ? condition.arguments().getFirst() : condition) instanceof Call comparison)
-                || !comparison.function().isComparison()) {
+                || !comparison.function().isComparison()
+                || (comparison.function() == ScalarFunction.EQUAL && !testsUnknown)) {
             return null;
         }
         List<Expression> operands = comparison.arguments();
@@ -67,12 +68,15 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         List<ColumnReference> keys = listRightColumns(join, conditions);
         boolean isShared = join.right() instanceof Scan scan && estimator.isShareable(scan.table());
         Expression operand = operands.get(operandIndex);
-        // The other conditions may exclude the rows for which the operand fails.
+        Expression outerOperand = operands.get(1 - operandIndex);
+        Expression guard = Scalars.TRUE;
+        Call mask = keys.isEmpty() ? null : findOuterMask(operand, rightIds);
+        if (mask != null) {
+            guard = mask.arguments().getFirst();
+            operand = Scalars.cast(mask.arguments().get(1), operand.type());
+        }
         if (!Scalars.readsOnly(operand, rightIds)
-                || (conditions.isEmpty()
-                        ? Scalars.mayNeedFilter(operand) || hasRestrictedDomain(operand)
-                        : Scalars.canFail(operand))
-                || reads(operands.get(1 - operandIndex), rightIds)
+                || reads(outerOperand, rightIds)
                 || !(keys.isEmpty() || shouldGroup(join, keys, isShared ? MIN_SHARED_DUPLICATION : MIN_DUPLICATION))) {
             return null;
         }
@@ -81,43 +85,64 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
             case GREATER_THAN, GREATER_THAN_OR_EQUAL -> List.of(operandIndex == 0 ? Function.MAX : Function.MIN);
             default -> List.of(Function.MIN, Function.MAX);
         };
+        Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
+        Relation right = join.right();
+        Expression safeOperand = operand;
+        Expression rethrow = Scalars.FALSE;
+        if (Scalars.canFail(operand)) {
+            // Each group keeps one error of its rows, which is raised only if an outer row reaches the group.
+            Expression caught = Scalars.call(ScalarFunction.CATCH_ERROR, Type.VARCHAR, operand);
+            ColumnReference error = columns.create(Type.VARCHAR);
+            ColumnReference groupError = columns.create(Type.VARCHAR);
+            right = Relations.extend(right, Map.of(error, caught));
+            aggregations.put(groupError, new Aggregation(Function.MIN, error));
+            safeOperand = Scalars.choose(Scalars.test(ScalarFunction.IS_NULL, error), operand);
+            rethrow = Scalars.test(ScalarFunction.RETHROW_ERROR, groupError);
+        }
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
-        ColumnReference value = columns.assign(operand, assignments);
+        ColumnReference value = columns.assign(safeOperand, assignments);
         // The extremes ignore NULL, so it needs its own group.
         List<ColumnReference> groupKeys = testsUnknown
                 ? Relations.concatenate(
-                        keys, List.of(columns.assign(Scalars.test(ScalarFunction.IS_NULL, operand), assignments)))
+                        keys, List.of(columns.assign(Scalars.test(ScalarFunction.IS_NULL, safeOperand), assignments)))
                 : keys;
-        Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
-        extremes.forEach(function -> aggregations.put(columns.create(value), new Aggregation(function, value)));
-        conditions.add(or(aggregations.keySet().stream()
-                .map(extreme -> Scalars.test(
-                        comparison.function(),
-                        operandIndex == 0 ? extreme : operands.getFirst(),
-                        operandIndex == 0 ? operands.getLast() : extreme))
-                .map(result -> testsUnknown ? Scalars.test(ScalarFunction.IS_NULL, result) : result)
-                .toList()));
+        List<Expression> alternatives = new ArrayList<>();
+        for (Function function : extremes) {
+            ColumnReference extreme = columns.create(value);
+            aggregations.put(extreme, new Aggregation(function, value));
+            Expression result = Scalars.test(
+                    comparison.function(),
+                    operandIndex == 0 ? extreme : outerOperand,
+                    operandIndex == 0 ? outerOperand : extreme);
+            if (groupKeys.isEmpty() && Scalars.canFail(outerOperand)) {
+                // An empty right side has a row of extremes too.
+                result = Scalars.choose(Scalars.test(ScalarFunction.IS_NOT_NULL, extreme), result);
+            }
+            alternatives.add(testsUnknown ? Scalars.test(ScalarFunction.IS_NULL, result) : result);
+        }
+        // A match among the other rows ends the search, but the NULL that replaces a failed value is no match.
+        alternatives.add(testsUnknown ? 0 : alternatives.size(), rethrow);
+        conditions.add(Scalars.choose(guard, or(alternatives), testsUnknown ? Scalars.TRUE : Scalars.FALSE));
         return new Join(
                 join.kind(),
                 join.left(),
-                new Aggregate(Relations.extend(join.right(), assignments), groupKeys, aggregations),
+                new Aggregate(Relations.extend(right, assignments), groupKeys, aggregations),
                 conditions,
                 join.mark());
     }
 
-    /** Returns whether {@code value} is undefined for ordinary arguments, so that only an outer row may cause its evaluation. */
-    private static boolean hasRestrictedDomain(Expression value) {
-        if (!(value instanceof Call call) || !Scalars.canFail(call)) {
-            return false;
-        }
-        boolean isRestricted = switch (call.function()) {
-            case POWER, SQRT, EXP, LN, LOG10, LOGARITHM, ASIN, ACOS, CHR, RAISE -> true;
-            case CAST ->
-                call.type().isInteger()
-                        && !Types.isWidening(call.arguments().getFirst().type(), call.type());
-            default -> false;
-        };
-        return isRestricted || call.arguments().stream().anyMatch(ExistenceJoins::hasRestrictedDomain);
+    /** Returns the CASE, possibly below a cast, that makes {@code operand} NULL for the outer rows that skip the subquery. */
+    private static @Nullable Call findOuterMask(Expression operand, BitSet rightIds) {
+        Expression value = operand instanceof Call cast && cast.function() == ScalarFunction.CAST
+                ? cast.arguments().getFirst()
+                : operand;
+        return value instanceof Call call
+                        && call.function() == ScalarFunction.CASE
+                        && call.arguments().size() == 3
+                        && !reads(call.arguments().getFirst(), rightIds)
+                        && Scalars.isNull(call.arguments().getLast())
+                ? call
+                : null;
     }
 
     /** Returns whether {@code keys} repeat on the right side, unless that is a dimension with a shared image. */

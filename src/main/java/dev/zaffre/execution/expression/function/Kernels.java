@@ -62,6 +62,8 @@ public final class Kernels {
                     GREATEST,
                     LEAST,
                     TRY_CAST,
+                    CATCH_ERROR,
+                    RETHROW_ERROR,
                     UNIFORM_HASH ->
                 throw new IllegalArgumentException(call.function() + " has an evaluator of its own");
         };
