@@ -65,7 +65,7 @@ failed. 23 [lookups failed after the store's recovery](lookups-failed-after-reco
 39 more violations: 33 of time limits, and six [failed queries](suspected-builder-failed-queries.md). It was not repeated after those two fixes.
 
 The five changes were on a recently restarted coordinator during outages of the store. Their probable cause is that a commit waits for image builds,
-which need the permits that blocked queries hold. No fix was tried.
+which [needed the memory that blocked queries hold](blocked-queries-delayed-changes.md).
 
 The coordinator's resident memory was 222, 529 and 986 MB at the three samples, with a live heap of 21, 52 and 60 MB. A worker's was 141, 353 and 749 MB.
 The histograms show only bounded caches growing, but three samples do not show that resident memory levels off.

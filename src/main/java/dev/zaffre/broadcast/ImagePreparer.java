@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import dev.zaffre.broadcast.cache.SectionId;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec.TableImage;
@@ -83,22 +84,26 @@ final class ImagePreparer {
 
     /** Blocks until the images are ready. It logs a failure, after which the first query builds what is missing. */
     void prepareVersion(TableSchema table, PlanRunner runner) {
-        usedColumns.asMap().keySet().stream()
+        Map<List<String>, Set<String>> columnNamesByKey = usedColumns.asMap().keySet().stream()
                 .filter(column -> column.tableName().equals(table.name()))
                 .filter(this::countVersion)
                 .collect(Collectors.groupingBy(
-                        UsedColumn::keyNames, Collectors.mapping(UsedColumn::columnName, Collectors.toSet())))
-                .forEach((keyNames, columnNames) -> {
-                    try {
-                        prepareImage(table, keyNames, columnNames, runner);
-                    } catch (ZaffreException e) {
-                        LOGGER.warn(
-                                "Cannot prepare the broadcast image of table {} by {}: {}",
-                                table.name(),
-                                keyNames,
-                                e.getMessage());
-                    }
-                });
+                        UsedColumn::keyNames, Collectors.mapping(UsedColumn::columnName, Collectors.toSet())));
+        for (Map.Entry<List<String>, Set<String>> image : columnNamesByKey.entrySet()) {
+            try {
+                prepareImage(table, image.getKey(), image.getValue(), runner);
+            } catch (ZaffreException e) {
+                LOGGER.warn(
+                        "Cannot prepare the broadcast image of table {} by {}: {}",
+                        table.name(),
+                        image.getKey(),
+                        e.getMessage());
+                if (e.getCode() == ErrorCode.BUSY) {
+                    // Each further image would delay the change by another timeout.
+                    return;
+                }
+            }
+        }
     }
 
     /** Counts a new version of the table of {@code column}, and returns whether the column is still considered in use. */

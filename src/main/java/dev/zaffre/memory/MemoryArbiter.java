@@ -301,11 +301,12 @@ public final class MemoryArbiter {
         return PressureThreshold.SPILL.aboveShare * pool.getLimit() * application.computeShare() / queryCount;
     }
 
+    /** A table change waits for background work, so blocked queries must not keep that out. */
     private static double getFraction(PressureThreshold threshold, Workload workload, boolean isWithinShare) {
         if (!isWithinShare) {
             return threshold.aboveShare;
         }
-        return workload.interactive() ? threshold.interactive : threshold.withinShare;
+        return workload.interactive() || workload.isBackground() ? threshold.interactive : threshold.withinShare;
     }
 
     private static QueryGroup getApplication(QueryGroup user, Workload workload) {

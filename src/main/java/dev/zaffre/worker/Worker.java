@@ -1,5 +1,6 @@
 package dev.zaffre.worker;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.zaffre.broadcast.ImageStore;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
@@ -120,6 +121,11 @@ public final class Worker implements Node {
         services.lookups().close();
         services.images().close();
         services.storage().close();
+    }
+
+    @VisibleForTesting
+    TaskHost getTaskHost() {
+        return host;
     }
 
     private static DataServices createDataServices(

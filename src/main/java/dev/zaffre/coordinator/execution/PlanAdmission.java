@@ -1,9 +1,12 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.ClassQueues;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -11,6 +14,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class PlanAdmission {
     /** Starting and releasing an attempt costs a node about as much as scanning this many rows. */
     private static final double FIXED_COST_ROW_COUNT = 100_000;
+
+    /** How long workers may reject the build of a small unpublished table, for which its change waits. */
+    private static final Duration MIN_BACKGROUND_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Extends that timeout by more than the build takes, because queries wait for a build that was given up. */
+    private static final long MIN_BUILT_ROWS_PER_SECOND = 100_000;
 
     private final AdmissionController controller;
     private final QueryOwner owner;
@@ -71,6 +80,15 @@ final class PlanAdmission {
             });
         }
         return permit;
+    }
+
+    /** Throws BUSY if this is background work whose rejections have lasted for a {@code waitTime} above its timeout. */
+    void checkRejectionTime(Duration waitTime) {
+        Duration timeout = MIN_BACKGROUND_TIMEOUT.plusSeconds(scannedRowCount / MIN_BUILT_ROWS_PER_SECOND);
+        if (workload.isBackground() && waitTime.compareTo(timeout) > 0) {
+            throw new ZaffreException(
+                    ErrorCode.BUSY, "The workers had no memory or spill space for " + timeout.toSeconds() + " s");
+        }
     }
 
     /** Returns a future that completes when a rejected attempt may be repeated. {@code acceptance} is that retry's outcome. */

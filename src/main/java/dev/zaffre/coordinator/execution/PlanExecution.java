@@ -243,6 +243,7 @@ final class PlanExecution {
                 memoryWait.start();
             }
             rejectionListener.accept(memoryWait.elapsed());
+            admission.checkRejectionTime(memoryWait.elapsed());
             // The rejection of a suspended query whose client is still idle must not suspend other queries.
             if (!wasSuspended || target.isAwaited()) {
                 services.memoryShortage()
