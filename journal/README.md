@@ -40,6 +40,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A failed export emptied the earlier file](failed-export-emptied-the-earlier-file.md)
 - [A failed optional spill dropped an idle export](failed-optional-spill.md)
 - [A former Redis Cluster primary returned superseded rows](redis-cluster-superseded-rows.md)
+- [A full disk on the coordinator prevented a resumption](full-disk-lost-fingerprints.md)
 - [A full worker in the other rack blocked a repair](full-rack-blocked-repair.md)
 - [A join to a looked-up column was planned as a cross join](cross-join-before-lookup.md)
 - [A join with long strings exceeded memory](join-with-long-strings-exceeded-memory.md)
@@ -135,6 +136,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Flight connections could not detect a vanished peer](flight-keepalive.md)
 - [Four layouts of source files gave NULL partition values, duplicate rows or missing rows](links-and-shards-changed-imports.md)
 - [Half-open Redis connections failed a query](half-open-redis-connections.md)
+- [Idle results that cannot be recomputed keep their space](idle-unrepeatable-results.md)
 - [Idle sorts blocked large queries](idle-sorts-blocked-large-queries.md)
 - [Imports dropped, invented or changed values](imports-change-values.md)
 - [In an outage of the lookup store, queries took minutes to fail](lookup-outage-failed-queries-late.md)

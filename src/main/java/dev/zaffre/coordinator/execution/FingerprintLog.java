@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.execution;
 
+import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ScratchDirectories;
@@ -12,14 +14,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** A list of fingerprints whose last block is in memory, and whose other blocks are in a temporary file. Not thread-safe. */
+/**
+ * A list of fingerprints whose last block is in memory, and whose other blocks are in a temporary file. What the disk does not
+ * accept stays on the heap, within a limit that all logs share. Not thread-safe.
+ */
 final class FingerprintLog implements AutoCloseable {
     private static final int INITIAL_BLOCK_SIZE = 256;
     private static final int BLOCK_SIZE = 64 << 10;
@@ -29,7 +37,21 @@ final class FingerprintLog implements AutoCloseable {
     /** The file stays smaller than the free space, so any number of logs leave space for the node's other files. */
     private static final int FREE_BYTES_PER_LOG_BYTE = 3;
 
+    private static final Semaphore PROCESS_HEAP_BYTES =
+            new Semaphore(Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 8));
+
     private final Path directory;
+
+    /** Has one permit for each byte of heap that may still replace disk space. */
+    private final Semaphore heapBytes;
+
+    /** The blocks that are absent from the file, by their offset. */
+    @GuardedBy("this")
+    private final Map<Long, ByteBuffer> unwrittenBlocks = new HashMap<>();
+
+    @GuardedBy("this")
+    private boolean isClosed;
+
     private final AtomicInteger pendingBlockCount = new AtomicInteger();
     private ByteBuffer lastBlock = ByteBuffer.allocate(INITIAL_BLOCK_SIZE);
     private long fileBlockCount;
@@ -45,10 +67,15 @@ final class FingerprintLog implements AutoCloseable {
     /** Each write follows the previous one, and inherits its failure. */
     private volatile CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
-    private record Mapping(Arena arena, MemorySegment segment) {}
+    private record Mapping(MemorySegment segment, Runnable release) {}
 
     FingerprintLog(Path directory) {
+        this(directory, PROCESS_HEAP_BYTES);
+    }
+
+    FingerprintLog(Path directory, Semaphore heapBytes) {
         this.directory = directory;
+        this.heapBytes = heapBytes;
     }
 
     /** Neither waits nor throws; a failure ends {@link #isIntact}. */
@@ -75,7 +102,7 @@ final class FingerprintLog implements AutoCloseable {
                 : null;
     }
 
-    /** Returns whether {@link #loadMultiset} needs no more disk space. Otherwise it starts to reserve that, without waiting. */
+    /** Returns whether {@link #loadMultiset} needs no more space. Otherwise it starts to reserve that, without waiting. */
     boolean tryReserveSpace() {
         if (!lastWrite.isDone() || !isIntact()) {
             return false;
@@ -97,9 +124,7 @@ final class FingerprintLog implements AutoCloseable {
                 fileBlockCount == 0 ? MemorySegment.ofArray(new byte[(int) size]) : acquireZeroedSegment(size));
         long actualChecksum = copyBlock(lastBlock.duplicate().flip(), multiset);
         for (long index = 0; index < fileBlockCount; index++) {
-            ByteBuffer block = ByteBuffer.allocate(BLOCK_SIZE);
-            FileChannels.readFully(getFile().join(), index * BLOCK_SIZE, block);
-            actualChecksum += copyBlock(block.flip(), multiset);
+            actualChecksum += copyBlock(readBlock(index * BLOCK_SIZE), multiset);
         }
         if (actualChecksum != checksum) {
             throw new IOException("the checksum is %x, expected %x".formatted(actualChecksum, checksum));
@@ -112,6 +137,7 @@ final class FingerprintLog implements AutoCloseable {
     public void close() {
         releaseMapping();
         releaseReservation();
+        releaseUnwrittenBlocks();
         if (file != null) {
             var _ = file.thenAcceptAsync(FingerprintLog::closeFile, BlockingTasks::start);
         }
@@ -130,21 +156,51 @@ final class FingerprintLog implements AutoCloseable {
 
     private void startWrite(ByteBuffer block, long offset) {
         pendingBlockCount.incrementAndGet();
-        lastWrite = lastWrite.thenAcceptBothAsync(
-                getFile(), (_, channel) -> writeBlock(channel, block, offset), BlockingTasks::start);
+        CompletableFuture<FileChannel> channel = getFile();
+        lastWrite = lastWrite.thenRunAsync(() -> writeBlock(channel, block, offset), BlockingTasks::start);
     }
 
-    private void writeBlock(FileChannel channel, ByteBuffer block, long offset) {
-        try {
-            if (offset / Long.BYTES > FingerprintMultiset.MAX_COUNT) {
-                throw new IOException("the log has over " + FingerprintMultiset.MAX_COUNT + " fingerprints");
-            }
-            requireFreeBytes(FREE_BYTES_PER_LOG_BYTE * (offset + BLOCK_SIZE));
-            FileChannels.writeFully(channel, block);
-            pendingBlockCount.decrementAndGet();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private void writeBlock(CompletableFuture<FileChannel> channel, ByteBuffer block, long offset) {
+        if (offset / Long.BYTES > FingerprintMultiset.MAX_COUNT) {
+            throw new IllegalStateException("the log has over " + FingerprintMultiset.MAX_COUNT + " fingerprints");
         }
+        try {
+            requireFreeBytes(FREE_BYTES_PER_LOG_BYTE * (offset + BLOCK_SIZE));
+            FileChannels.writeFully(channel.join().position(offset), block);
+        } catch (IOException | CompletionException e) {
+            if (!tryRetainBlock(block.rewind(), offset)) {
+                releaseUnwrittenBlocks();
+                throw new CompletionException(e);
+            }
+        }
+        pendingBlockCount.decrementAndGet();
+    }
+
+    private synchronized boolean tryRetainBlock(ByteBuffer block, long offset) {
+        if (isClosed || !heapBytes.tryAcquire(BLOCK_SIZE)) {
+            return false;
+        }
+        unwrittenBlocks.put(offset, block);
+        return true;
+    }
+
+    private synchronized void releaseUnwrittenBlocks() {
+        isClosed = true;
+        heapBytes.release(unwrittenBlocks.size() * BLOCK_SIZE);
+        unwrittenBlocks.clear();
+    }
+
+    private ByteBuffer readBlock(long offset) throws IOException {
+        synchronized (this) {
+            ByteBuffer unwrittenBlock = unwrittenBlocks.get(offset);
+            if (unwrittenBlock != null) {
+                return unwrittenBlock.duplicate();
+            }
+        }
+        ScratchDirectories.requireResponsiveDisk(directory);
+        ByteBuffer block = ByteBuffer.allocate(BLOCK_SIZE);
+        FileChannels.readFully(getFile().join(), offset, block);
+        return block.flip();
     }
 
     private long computeMultisetSize() {
@@ -189,23 +245,31 @@ final class FingerprintLog implements AutoCloseable {
                     FileChannels.writeFully(channel, zeros.clear());
                 }
                 Arena arena = Arena.ofShared();
-                return new Mapping(arena, channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena));
+                return new Mapping(channel.map(FileChannel.MapMode.READ_WRITE, 0, size, arena), arena::close);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        } catch (IOException | UncheckedIOException e) {
+            if (size > Integer.MAX_VALUE || !heapBytes.tryAcquire((int) size)) {
+                throw new CompletionException(e);
+            }
+            return new Mapping(MemorySegment.ofArray(new byte[(int) size]), () -> heapBytes.release((int) size));
         }
     }
 
     private void releaseReservation() {
         if (reservation != null) {
-            var _ = reservation.thenAcceptAsync(reserved -> reserved.arena().close(), BlockingTasks::start);
+            var _ = reservation.thenAcceptAsync(reserved -> reserved.release().run(), BlockingTasks::start);
             reservation = null;
         }
     }
 
     private void releaseMapping() {
         if (mapping != null) {
-            BlockingTasks.start(mapping.arena()::close);
+            // The next multiset may need the heap of this one at once.
+            if (mapping.segment().isMapped()) {
+                BlockingTasks.start(mapping.release());
+            } else {
+                mapping.release().run();
+            }
             mapping = null;
         }
     }
@@ -218,7 +282,7 @@ final class FingerprintLog implements AutoCloseable {
     }
 
     private CompletableFuture<FileChannel> getFile() {
-        if (file == null) {
+        if (file == null || file.isCompletedExceptionally()) {
             file = CompletableFuture.supplyAsync(this::createFile, BlockingTasks::start);
         }
         return file;

@@ -1,0 +1,21 @@
+# Idle results that cannot be recomputed keep their space
+
+**Found** while [the suspension of sorts](idle-sorts-blocked-large-queries.md) was designed. This is an analysis; no code was changed.
+
+Take a sort by a lookup column whose client has read one page, and whose other rows do not fit in the spool. If the store changes, a new attempt may put a
+delivered row after that page, and an undelivered one before it. No choice of its rows then continues the page in order with each row once. The worker's
+files are therefore the only copy of a valid remainder.
+
+| symptom | why it remains |
+| --- | --- |
+| The result keeps its spill space | Deleting the only copy fails an admitted query. Moving it takes as much space on another node, and idle clients can fill any amount |
+| A suspended sort waits for it | If both do not fit, one must wait or fail. Keeping the space of a suspended sort free would make every other query wait for an idle client instead |
+| It delays a drain | The remainder could move to a node with free spill space. That is possible, but no operator can hand its state to another node, and it was not tried |
+
+Each wait ends when the client reads or deletes its query, or after `query.idle_timeout`. A larger `spool.disk_limit` avoids all three.
+
+One kind could be made repeatable: a sort over a left lookup join whose values are neither sort keys nor filters. Omitting the lookup columns from its
+fingerprints is not enough. In `SELECT store_id, segment ... ORDER BY 1`, a new attempt would drop another customer's row of the same store, and deliver one twice.
+The lookup key and all other columns would have to become further sort keys of every such export. That was not tried.
+
+**Tests.** `SortBoundariesTest` and `SpillSpaceTest` have the expected failures.
