@@ -38,6 +38,7 @@ final class MessageWriter {
     private final Channel channel;
     private ByteBuf buffer = Unpooled.buffer();
     private long unflushedByteCount;
+    private volatile long progressNanos = System.nanoTime();
     private ChannelFuture lastFlush;
     private ChannelFuture previousFlush;
 
@@ -157,6 +158,16 @@ final class MessageWriter {
     void flushAndRun(Runnable action) {
         flush();
         lastFlush.addListener(_ -> action.run());
+    }
+
+    /** Records that the socket has accepted bytes. Thread-safe. */
+    void recordProgress() {
+        progressNanos = System.nanoTime();
+    }
+
+    /** Thread-safe. */
+    Duration getTimeSinceProgress() {
+        return Duration.ofNanos(System.nanoTime() - progressNanos);
     }
 
     /** Blocks until at most one flush is in progress. */

@@ -77,7 +77,8 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                                             registry.openClientHeap(
                                                     user, "PostgreSQL messages", /* isInteractive= */ true),
                                             executor,
-                                            bufferListener));
+                                            bufferListener,
+                                            writer::recordProgress));
                     sessionChannels.add(channel);
                     writer.writeAuthenticationSuccess(cancelKeys.registerSession(channel, cancellation));
                     session.reportReady();

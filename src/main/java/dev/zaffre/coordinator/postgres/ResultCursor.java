@@ -141,7 +141,7 @@ final class ResultCursor implements AutoCloseable {
     private long sendUntilStalled(Page page, RowEncoder encoder, MessageWriter writer) {
         long row = page.offset();
         query.checkNotFailed();
-        CompletableFuture<Boolean> lease = awaitDeferredLease();
+        CompletableFuture<Boolean> lease = awaitDeferredLease(writer);
         try (PageCursor cursor = query.openCursor(page)) {
             Batch unsentRows = new Batch(0, List.of());
             do {
@@ -150,7 +150,7 @@ final class ResultCursor implements AutoCloseable {
                 Batch chunk = rows.sliceWithin(0, Math.min(rows.rowCount(), MAX_CHUNK_ROW_COUNT), MAX_CHUNK_BYTE_COUNT);
                 long byteCount = RowEncoder.getMaxEncodedSize(chunk);
                 if (lease == null && byteCount > MAX_UNLEASED_BYTE_COUNT) {
-                    lease = sendLimiter.tryAcquireLease(byteCount, Duration.ZERO);
+                    lease = sendLimiter.tryAcquireLease(byteCount, Duration.ZERO, writer);
                     if (lease == null) {
                         deferredByteCount = byteCount;
                         break;
@@ -168,13 +168,13 @@ final class ResultCursor implements AutoCloseable {
     }
 
     /** Waits while no decoded rows are held. Returns null if no chunk is deferred. */
-    private @Nullable CompletableFuture<Boolean> awaitDeferredLease() {
+    private @Nullable CompletableFuture<Boolean> awaitDeferredLease(MessageWriter writer) {
         CompletableFuture<Boolean> lease = null;
         while (deferredByteCount > 0 && lease == null) {
             cancellation.checkNotCancelled();
             query.checkNotFailed();
             query.recordActivity();
-            lease = sendLimiter.tryAcquireLease(deferredByteCount, LEASE_POLL_INTERVAL);
+            lease = sendLimiter.tryAcquireLease(deferredByteCount, LEASE_POLL_INTERVAL, writer);
         }
         deferredByteCount = 0;
         return lease;

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the bytes of the wide rows that all sessions send at once. Thread-safe. */
 final class SendLimiter {
-    /** Keeps stalled clients from blocking others. Afterwards, only eviction bounds their buffers. */
-    private static final long LEASE_TIMEOUT_MILLIS = 2000;
+    /**
+     * Keeps stalled clients from blocking others. Afterwards, only eviction bounds their buffers. A socket accepts more bytes
+     * only when a third of its send buffer is free, so a slow client's progress can be seconds apart.
+     */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
     private final int maxByteCount;
     private final Semaphore availableBytes;
@@ -21,15 +24,32 @@ final class SendLimiter {
         availableBytes = new Semaphore(this.maxByteCount, /* fair= */ true);
     }
 
-    /** Returns null unless {@code byteCount} is available within {@code timeout}. Completing the result releases the bytes. */
+    /**
+     * Returns null unless {@code byteCount} is available within {@code timeout}. The bytes are released when the result is
+     * completed, or when {@code writer} stalls.
+     */
     @Nullable
-    CompletableFuture<Boolean> tryAcquireLease(long byteCount, Duration timeout) {
+    CompletableFuture<Boolean> tryAcquireLease(long byteCount, Duration timeout, MessageWriter writer) {
         int permitCount = (int) Math.min(byteCount, maxByteCount);
         if (!Uninterruptibles.tryAcquireUninterruptibly(availableBytes, permitCount, timeout)) {
             return null;
         }
         CompletableFuture<Boolean> lease = new CompletableFuture<>();
         var _ = lease.thenRun(() -> availableBytes.release(permitCount));
-        return lease.completeOnTimeout(false, LEASE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        scheduleExpiry(lease, writer, STALL_TIMEOUT);
+        return lease;
+    }
+
+    private static void scheduleExpiry(CompletableFuture<Boolean> lease, MessageWriter writer, Duration delay) {
+        var _ = lease.copy()
+                .completeOnTimeout(false, delay.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRun(() -> {
+                    Duration remainingTime = STALL_TIMEOUT.minus(writer.getTimeSinceProgress());
+                    if (!lease.isDone() && remainingTime.isPositive()) {
+                        scheduleExpiry(lease, writer, remainingTime);
+                    } else {
+                        lease.complete(false);
+                    }
+                });
     }
 }

@@ -27,6 +27,9 @@ final class SessionHandler extends ChannelDuplexHandler {
     /** Reading pauses while the queued messages take more. */
     private static final int MAX_QUEUED_BYTE_COUNT = 256 << 10;
 
+    /** A larger write is split, so that a slow client's progress is visible within a row, also with TLS. */
+    private static final int MAX_WRITE_BYTE_COUNT = 256 << 10;
+
     private static final int MESSAGE_OBJECT_BYTES = 64;
     private static final long PROBE_INTERVAL_MILLIS = 1000;
 
@@ -34,6 +37,7 @@ final class SessionHandler extends ChannelDuplexHandler {
     private final ClientHeap messageHeap;
     private final Executor executor;
     private final LongConsumer bufferListener;
+    private final Runnable progressListener;
     private final List<Runnable> queuedTasks = new ArrayList<>();
     private long queuedByteCount;
     private long unsentByteCount;
@@ -44,11 +48,17 @@ final class SessionHandler extends ChannelDuplexHandler {
     private boolean hasFailed;
 
     /** Takes ownership of {@code messageHeap}. */
-    SessionHandler(Session session, ClientHeap messageHeap, Executor executor, LongConsumer bufferListener) {
+    SessionHandler(
+            Session session,
+            ClientHeap messageHeap,
+            Executor executor,
+            LongConsumer bufferListener,
+            Runnable progressListener) {
         this.messageHeap = messageHeap;
         this.session = session;
         this.executor = executor;
         this.bufferListener = bufferListener;
+        this.progressListener = progressListener;
     }
 
     @Override
@@ -99,9 +109,18 @@ final class SessionHandler extends ChannelDuplexHandler {
 
     @Override
     public void write(ChannelHandlerContext context, Object output, ChannelPromise promise) {
-        long byteCount = ((ByteBuf) output).readableBytes();
+        ByteBuf bytes = (ByteBuf) output;
+        long byteCount = bytes.readableBytes();
         addUnsentBytes(byteCount);
-        context.write(output, promise).addListener(_ -> {
+        while (bytes.readableBytes() > MAX_WRITE_BYTE_COUNT) {
+            context.write(bytes.readRetainedSlice(MAX_WRITE_BYTE_COUNT)).addListener(_ -> {
+                progressListener.run();
+                // The slices share their memory, which the last one releases.
+                addUnsentBytes(0);
+            });
+        }
+        context.write(bytes, promise).addListener(_ -> {
+            progressListener.run();
             addUnsentBytes(-byteCount);
             closeIfDrained(context);
         });

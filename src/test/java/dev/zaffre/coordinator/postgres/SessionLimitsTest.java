@@ -94,6 +94,40 @@ class SessionLimitsTest {
         }
     }
 
+    /** Reading the row takes longer than the stall timeout. A second row would reach the limit, which evicts connections. */
+    @Test
+    void aSlowReaderOfAWideRowKeepsItsShareOfTheBuffers(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
+            throws Exception {
+        cluster.close();
+        DuckDb.writeParquet(dataDirectory.resolve("items/0.parquet"), "SELECT 40000000 AS size");
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of("http.buffer_limit", "32MB"));
+        try (Socket slowSocket = openSession();
+                Socket waitingSocket = openSession()) {
+            for (Socket socket : List.of(slowSocket, waitingSocket)) {
+                sendMessage(socket, "Q", "BEGIN; DECLARE c CURSOR FOR SELECT repeat('x', size) FROM items\0");
+                assertThat(readResponseTypes(socket)).isEqualTo("CCZ");
+            }
+            sendMessage(slowSocket, "Q", "FETCH ALL FROM c\0");
+            DataInputStream input = new DataInputStream(slowSocket.getInputStream());
+            assertThat((char) input.readByte()).isEqualTo('T');
+            input.skipNBytes((long) input.readInt() - Integer.BYTES);
+            assertThat((char) input.readByte()).isEqualTo('D');
+            long remainingByteCount = (long) input.readInt() - Integer.BYTES;
+            sendMessage(waitingSocket, "Q", "FETCH ALL FROM c\0");
+
+            for (int step = 0; step < 60; step++) {
+                input.skipNBytes(300_000);
+                remainingByteCount -= 300_000;
+                Thread.sleep(100);
+            }
+
+            assertThat(waitingSocket.getInputStream().available()).isLessThan(1000);
+            input.skipNBytes(remainingByteCount);
+            assertThat(readResponseTypes(slowSocket)).isEqualTo("CZ");
+            assertThat(readResponseTypes(waitingSocket)).isEqualTo("TDCZ");
+        }
+    }
+
     @Test
     void theStatementsOfAllSessionsShareTheHeapLimit() throws IOException {
         try (Socket first = openSession();
