@@ -12,9 +12,7 @@
 before it met the clock. `LocalTimeParameters` now records what it is compared with. If pgjdbc starts its session outside UTC, the offset
 applies beside an instant, and goes to `LocalComparison` beside a column with the clock as its default. The cost was not measured.
 
-**Open.** A column is compared with the clock in UTC, also in the other rows of `coalesce(ended_at, ?) > now()`. A `timestamp` parameter is
-not followed through a derived table or `date_trunc`. A session with a time zone was considered, but not built: the catalog does not record
-which columns hold instants, so it would shift `instant_column < now()`, which is right today, and the released manual promises UTC.
+That fix [ignored the session's zone](client-zone-of-session.md). A column is still [compared with the clock in UTC](columns-without-a-zone.md).
 
 **Tests.** `ParameterDifferentialTest.eachBranchIsComparedByItsKind` and `aLocalParameterIsComparedWithTheClockInItsZone`.
 `aLocalColumnIsComparedWithTheClockInTheClientZone` is expected to fail.

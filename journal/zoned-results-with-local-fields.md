@@ -8,11 +8,10 @@
 **Fix.** `ValueOrigins` keeps these local for pgjdbc, in results and beside parameters: truncations to a day or more, parsed text, casts of
 local times, a column `AT TIME ZONE 'UTC'`, and a choice between times of which the first is local.
 
-**Open.** The catalog does not record whether a column holds instants, so one of two readings is wrong. These now behave as in 72eaf68,
-although their parameters were right in 4458f3c: a local column `AT TIME ZONE 'UTC'`, and `::timestamptz` of a column of instants or of text
-with offsets. So does `date_trunc` of an instant with a parameter as its unit. Selected truncations use the days of UTC. Other drivers read
-any column `AT TIME ZONE 'UTC'` as `timestamptz`. A fix needs that flag and a session with a time zone; it was not attempted.
+**Later.** The rule now holds only [outside UTC, and not for `AT TIME ZONE`](client-zone-of-session.md). `::timestamptz` of a column of instants
+or of text with offsets, and `date_trunc` of an instant with a parameter as its unit, [stay local](columns-without-a-zone.md) there, although
+their parameters were right in 4458f3c. Selected truncations use the days of UTC.
 
 **Cost.** Planning only; not measured.
 
-**Tests.** `ParameterDifferentialTest.aZonedTimeWithLocalFieldsIsNotShifted`. `anOffsetAppliesBesideAColumnInUtc` is expected to fail.
+**Tests.** `ParameterDifferentialTest.aZonedTimeWithLocalFieldsIsNotShifted`.

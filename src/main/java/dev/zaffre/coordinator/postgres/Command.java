@@ -17,6 +17,15 @@ sealed interface Command {
         };
     }
 
+    /** Returns this command with {@code query} instead of that of {@link #findQuery}. */
+    default Command replaceQuery(Select query) {
+        return switch (this) {
+            case Declare declare -> new Declare(declare.cursorName(), query, declare.isBinary(), declare.isHoldable());
+            case Copy copy -> new Copy(query, copy.options());
+            default -> query;
+        };
+    }
+
     /** Any statement that the planner handles. */
     record Select(String sql, List<Placeholder> placeholders, boolean usesCatalog) implements Command {}
 

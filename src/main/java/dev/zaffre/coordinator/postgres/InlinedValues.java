@@ -31,21 +31,22 @@ record InlinedValues(Select query, List<ByteBuffer> values) {
     }
 
     /** Equal values in different contexts get separate types, unless GROUP BY or DISTINCT needs them to match. */
-    static Portal createPortal(Select query, QueryRunner runner) {
+    static Portal createPortal(Command command, QueryRunner runner) {
+        Select query = command.findQuery().orElseThrow();
         for (int contextLength : CONTEXT_LENGTHS) {
             try {
-                return runner.extractInlinedValues(query, contextLength).bindValues(runner);
+                return runner.extractInlinedValues(query, contextLength).bindValues(command, runner);
             } catch (RuntimeException e) {
                 if (ZaffreException.from(e).getCode() != ErrorCode.INVALID_SQL) {
                     throw e;
                 }
             }
         }
-        return runner.extractInlinedValues(query, /* contextLength= */ 0).bindValues(runner);
+        return runner.extractInlinedValues(query, /* contextLength= */ 0).bindValues(command, runner);
     }
 
-    private Portal bindValues(QueryRunner runner) {
-        PreparedStatement statement = new PreparedStatement(query, List.of(), 0);
+    private Portal bindValues(Command command, QueryRunner runner) {
+        PreparedStatement statement = new PreparedStatement(command.replaceQuery(query), List.of(), 0);
         return new Portal(statement, statement.decodeInlinedValues(values, runner), Formats.TEXT, 0);
     }
 

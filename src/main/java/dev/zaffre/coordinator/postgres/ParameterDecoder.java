@@ -120,6 +120,11 @@ final class ParameterDecoder {
         return text.replaceFirst("(?i)inf(inity)?", "Infinity").replaceFirst("(?i)nan", "NaN");
     }
 
+    static boolean hasNonzeroOffset(String text) {
+        Matcher fields = TIME_WITH_OFFSET.matcher(text);
+        return fields.matches() && fields.group("offset").matches(".*[1-9].*");
+    }
+
     /** Returns a time with an offset in the format of a cast, and any other {@code text} unchanged. */
     static String normalizeTime(String text, boolean keepsOffset) {
         Matcher fields = TIME_WITH_OFFSET.matcher(text);

@@ -25,10 +25,7 @@ final class Portal implements AutoCloseable {
     /** Returns the cursor that {@code declare} defines, with the parameter values of this portal. */
     Portal createCursor(Declare declare) {
         Portal cursor = new Portal(
-                new PreparedStatement(
-                        declare.query(),
-                        statement.getParameterOids(),
-                        declare.query().sql().length()),
+                statement.copyWithQuery(declare.query()),
                 values,
                 declare.isBinary() ? Formats.BINARY : Formats.TEXT,
                 valueByteCount);

@@ -8,6 +8,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
+import dev.zaffre.sql.parser.ClientOffsets;
 import dev.zaffre.sql.parser.ParameterContexts.Comparand;
 import dev.zaffre.sql.parser.ParameterContexts.ContextType;
 import java.lang.ref.WeakReference;
@@ -15,14 +16,18 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +36,9 @@ final class PreparedStatement {
     private static final int UNSPECIFIED_OID = 0;
     private static final int UNKNOWN_OID = 705;
     private static final long PARAMETER_BYTES = 32;
+
+    /** A time in the zone of pgjdbc's JVM: a LocalDateTime, or text that the query casts to {@code timestamp}. */
+    private record ClientTime(Object time) {}
 
     private final Command command;
     private final List<Integer> parameterOids;
@@ -42,12 +50,15 @@ final class PreparedStatement {
     /** Those of {@link #localTimeIndexes} that also meet an instant, and so need their offsets too. */
     private final BitSet besideClockIndexes = new BitSet();
 
-    /** The inferred {@code timestamp} parameters of pgjdbc whose offsets apply, because they are compared with instants. */
+    /** The inferred {@code timestamp} parameters of pgjdbc that are converted to UTC, because they are compared with instants. */
     private final BitSet instantIndexes = new BitSet();
 
     private final long byteCount;
     /** The tables from which types were inferred. The catalog returns the same list until a table changes. */
     private WeakReference<List<TableSchema>> inferredTables = new WeakReference<>(null);
+
+    /** The client's zone when types were inferred. */
+    private ZoneId inferredZone = ZoneOffset.UTC;
 
     private boolean areParametersDescribed;
     private DescribedColumns describedColumns = DescribedColumns.of(List.of());
@@ -60,6 +71,14 @@ final class PreparedStatement {
                 command.findQuery().map(Select::placeholders).orElse(List.of());
         placeholders.forEach(this::addPlaceholder);
         byteCount = textLength + PARAMETER_BYTES * (parameterOids.size() + placeholders.size());
+    }
+
+    /** Returns a statement for {@code query}, which has the parameters of this one. */
+    PreparedStatement copyWithQuery(Select query) {
+        PreparedStatement copy =
+                new PreparedStatement(query, parameterOids, query.sql().length());
+        copy.copyTimeIndexes(this);
+        return copy;
     }
 
     Command getCommand() {
@@ -128,6 +147,7 @@ final class PreparedStatement {
             int oid = parameterOids.get(index);
             if (!besideClockIndexes.get(index)
                     && !instantIndexes.get(index)
+                    && !(values.get(index) instanceof ClientTime)
                     && (oid == PostgresType.DATE.getOid() || oid == PostgresType.TIMESTAMP.getOid())) {
                 values.set(index, removeOffset(index, texts.get(index)));
             }
@@ -136,7 +156,8 @@ final class PreparedStatement {
     }
 
     /** Gives the NULLs and instants among {@code values} their types, and moves the offsets of local times to the result. */
-    Map<Integer, ZoneOffset> convertValues(List<@Nullable Object> values) {
+    ClientOffsets convertValues(List<@Nullable Object> values, ZoneId clientZone) {
+        Set<Integer> clientTimeIndexes = new HashSet<>();
         Map<Integer, ZoneOffset> offsetsByIndex = new HashMap<>();
         besideClockIndexes.stream().forEach(index -> offsetsByIndex.put(index, ZoneOffset.UTC));
         for (int index = 0; index < values.size(); index++) {
@@ -145,6 +166,9 @@ final class PreparedStatement {
             if (value instanceof OffsetDateTime time) {
                 offsetsByIndex.put(index, time.getOffset());
                 values.set(index, time.toLocalDateTime());
+            } else if (value instanceof ClientTime(Object time)) {
+                clientTimeIndexes.add(index);
+                values.set(index, time);
             } else if (type == PostgresType.TIMESTAMPTZ && !besideClockIndexes.get(index)) {
                 values.set(
                         index,
@@ -154,7 +178,7 @@ final class PreparedStatement {
                 values.set(index, new Literal(type.getParameterType(), null));
             }
         }
-        return offsetsByIndex;
+        return new ClientOffsets(clientZone.getId(), offsetsByIndex, clientTimeIndexes);
     }
 
     /** With parameters, a column's scale can depend on their values, and pgjdbc rounds to a scale that it was told. */
@@ -175,7 +199,8 @@ final class PreparedStatement {
     }
 
     private void revalidateInferredTypes(QueryRunner runner) {
-        if (inferredIndexes.isEmpty() || inferredTables.refersTo(runner.listTables())) {
+        if (inferredIndexes.isEmpty()
+                || (inferredTables.refersTo(runner.listTables()) && inferredZone.equals(runner.getClientZone()))) {
             return;
         }
         if (!areParametersDescribed) {
@@ -189,6 +214,15 @@ final class PreparedStatement {
             throw PostgresException.createStaleStatementError("The parameters no longer have the described types");
         }
         inferredTables = current.inferredTables;
+        copyTimeIndexes(current);
+    }
+
+    private void copyTimeIndexes(PreparedStatement source) {
+        inferredZone = source.inferredZone;
+        clearTimeIndexes();
+        localTimeIndexes.or(source.localTimeIndexes);
+        besideClockIndexes.or(source.besideClockIndexes);
+        instantIndexes.or(source.instantIndexes);
     }
 
     private StatementDescription inferTypes(IntStream indexes, List<@Nullable Object> values, QueryRunner runner) {
@@ -196,16 +230,22 @@ final class PreparedStatement {
                 .toArray();
         if (untypedIndexes.length > 0 && inferredIndexes.isEmpty()) {
             inferredTables = new WeakReference<>(runner.listTables());
+            inferredZone = runner.getClientZone();
         }
+        boolean usesLocalZone = !inferredZone.equals(ZoneOffset.UTC);
         StatementDescription description = runner.describeQuery(this, values);
         for (int index : untypedIndexes) {
             ContextType context = description.getContextType(index);
             parameterOids.set(index, getOid(index, PostgresType.from(context)));
             inferredIndexes.set(index);
-            Comparand comparand = runner.isJdbcClientOutsideUtc() ? context.comparand() : Comparand.OTHER;
+            Comparand comparand = usesLocalZone ? context.comparand() : Comparand.OTHER;
             boolean meetsClock = comparand == Comparand.LOCAL_TIME_OR_CLOCK;
             instantIndexes.set(index, comparand == Comparand.INSTANT);
-            localTimeIndexes.set(index, meetsClock || (runner.isJdbcClient() && context.isLocalTime()));
+            localTimeIndexes.set(
+                    index,
+                    usesLocalZone
+                            ? context.isLocalTime() || (context.type().equals(Type.TIMESTAMP) && !context.isZoned())
+                            : runner.isJdbcClient() && context.isLocalTime() && !context.isBesideClock());
             besideClockIndexes.set(
                     index,
                     localTimeIndexes.get(index)
@@ -218,10 +258,14 @@ final class PreparedStatement {
     private void clearInferredTypes() {
         inferredIndexes.stream().forEach(index -> parameterOids.set(index, UNSPECIFIED_OID));
         inferredIndexes.clear();
+        clearTimeIndexes();
+        areParametersDescribed = false;
+    }
+
+    private void clearTimeIndexes() {
         localTimeIndexes.clear();
         besideClockIndexes.clear();
         instantIndexes.clear();
-        areParametersDescribed = false;
     }
 
     private List<@Nullable Object> createNulls() {
@@ -236,10 +280,6 @@ final class PreparedStatement {
                 ? getOid(index, PostgresType.TEXT)
                 : parameterOids.get(index);
         if (!arrayIndexes.get(index)) {
-            if (instantIndexes.get(index)) {
-                return ParameterDecoder.decodeValue(
-                        index, PostgresType.TIMESTAMPTZ.getOid(), formats.isBinary(index), bytes);
-            }
             return localTimeIndexes.get(index) && !formats.isBinary(index)
                     ? decodeLocalTime(index, oid, bytes)
                     : ParameterDecoder.decodeValue(index, oid, formats.isBinary(index), bytes);
@@ -251,16 +291,34 @@ final class PreparedStatement {
         return ArrayDecoder.decodeArray(index, elementType, formats.isBinary(index), bytes);
     }
 
-    /** Returns an OffsetDateTime for a finite time beside the clock. */
+    /** Returns an OffsetDateTime for a finite time beside the clock, and a ClientTime for another one in the client's zone. */
     private Object decodeLocalTime(int index, int oid, ByteBuffer text) {
         Object value = ParameterDecoder.decodeValue(
                 index, oid, false, StandardCharsets.UTF_8.encode(removeOffset(index, text)));
-        return besideClockIndexes.get(index)
-                        && value instanceof LocalDateTime localTime
-                        && ParameterDecoder.decodeValue(index, PostgresType.TIMESTAMPTZ.getOid(), false, text)
-                                instanceof LocalDateTime instant
-                ? localTime.atOffset(ZoneOffset.ofTotalSeconds((int) ChronoUnit.SECONDS.between(instant, localTime)))
-                : value;
+        if (value instanceof String
+                && !inferredZone.equals(ZoneOffset.UTC)
+                && ParameterDecoder.hasNonzeroOffset(ParameterDecoder.decodeUtf8(text, "Parameter $" + (index + 1)))) {
+            return new ClientTime(value);
+        }
+        if (!(value instanceof LocalDateTime localTime
+                && ParameterDecoder.decodeValue(index, PostgresType.TIMESTAMPTZ.getOid(), false, text)
+                        instanceof LocalDateTime instant)) {
+            return value;
+        }
+        ZoneOffset offset = ZoneOffset.ofTotalSeconds((int) ChronoUnit.SECONDS.between(instant, localTime));
+        if (oid == PostgresType.TIMESTAMPTZ.getOid() || offset.equals(ZoneOffset.UTC)) {
+            return besideClockIndexes.get(index) ? localTime.atOffset(offset) : value;
+        }
+        // As in PostgreSQL, the zone of the session replaces the offset of a timestamp, which may be that of a
+        // Calendar.
+        ZonedDateTime clientTime = localTime.atZone(inferredZone).withLaterOffsetAtOverlap();
+        if (besideClockIndexes.get(index)) {
+            return localTime.atOffset(clientTime.getOffset());
+        }
+        if (instantIndexes.get(index)) {
+            return LocalDateTime.ofInstant(clientTime.toInstant(), ZoneOffset.UTC);
+        }
+        return inferredZone.equals(ZoneOffset.UTC) ? value : new ClientTime(localTime);
     }
 
     private static String removeOffset(int index, ByteBuffer text) {

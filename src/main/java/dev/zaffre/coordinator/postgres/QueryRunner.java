@@ -12,6 +12,7 @@ import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.sql.parser.ClientOffsets;
 import dev.zaffre.sql.parser.Lexer;
 import java.nio.ByteBuffer;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -59,8 +60,8 @@ final class QueryRunner {
         return parameters.isJdbcClient();
     }
 
-    boolean isJdbcClientOutsideUtc() {
-        return parameters.isJdbcClientOutsideUtc();
+    ZoneId getClientZone() {
+        return parameters.getClientZone();
     }
 
     List<TableSchema> listTables() {
@@ -86,8 +87,7 @@ final class QueryRunner {
         Select query = statement.getCommand().findQuery().orElseThrow();
         List<@Nullable Object> values = new ArrayList<>(boundValues);
         String sql = Placeholders.expandPlaceholders(query, statement.getParameterOids(), values);
-        ClientOffsets offsets =
-                new ClientOffsets(isJdbcClient(), statement.convertValues(values.subList(0, boundValues.size())));
+        ClientOffsets offsets = statement.convertValues(values.subList(0, boundValues.size()), getClientZone());
         if (!query.usesCatalog() && query.placeholders().stream().noneMatch(Placeholder::isArray)) {
             return bindValues(sql, query.placeholders(), values).withOffsets(offsets);
         }

@@ -132,8 +132,9 @@ final class Session implements AutoCloseable {
     }
 
     private Portal createSimplePortal(Command command) {
-        if (parameters.isJdbcClient() && command instanceof Select query && InlinedValues.mayContainValues(query)) {
-            return InlinedValues.createPortal(query, runner);
+        if (parameters.isJdbcClient()
+                && command.findQuery().filter(InlinedValues::mayContainValues).isPresent()) {
+            return InlinedValues.createPortal(command, runner);
         }
         Formats formats = command instanceof Fetch fetch
                 ? objects.getPortal(fetch.cursorName()).getFormats()

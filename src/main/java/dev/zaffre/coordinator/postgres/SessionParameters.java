@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
 import dev.zaffre.coordinator.access.User;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -36,7 +39,6 @@ final class SessionParameters {
     private final String userName;
     private final String databaseName;
     private final boolean isJdbcClient;
-    private final String clientZone;
     private final Map<SessionParameter, String> initialValues = new EnumMap<>(SessionParameter.class);
     private final Map<SessionParameter, String> committedValues = new EnumMap<>(SessionParameter.class);
     private final Map<SessionParameter, String> uncommittedValues = new EnumMap<>(SessionParameter.class);
@@ -50,7 +52,6 @@ final class SessionParameters {
         databaseName = startupParameters.getOrDefault("database", "zaffre");
         // pgjdbc always sends these two, whereas libpq writes them in lower case.
         isJdbcClient = startupParameters.containsKey("TimeZone") && startupParameters.containsKey("DateStyle");
-        clientZone = startupParameters.getOrDefault("TimeZone", "UTC");
         for (SessionParameter parameter : SessionParameter.values()) {
             initialValues.put(parameter, parameter.getDefaultValue());
         }
@@ -59,6 +60,13 @@ final class SessionParameters {
                         startupParameters,
                         key -> !IGNORED_STARTUP_KEY.matcher(key).matches())
                 .forEach(this::setInitialValue);
+        if (isJdbcClient) {
+            // As in PostgreSQL, it overrides the options.
+            initialValues.put(
+                    SessionParameter.TIME_ZONE,
+                    parseJdbcZone(requireNonNull(startupParameters.get("TimeZone")))
+                            .getId());
+        }
         committedValues.putAll(initialValues);
     }
 
@@ -66,8 +74,9 @@ final class SessionParameters {
         return isJdbcClient;
     }
 
-    boolean isJdbcClientOutsideUtc() {
-        return isJdbcClient && !clientZone.matches("(Etc/)?(UTC|GMT)");
+    /** Returns the zone that the client expects its session to have: that of pgjdbc's JVM until SET TIME ZONE, else UTC. */
+    ZoneId getClientZone() {
+        return ZoneId.of(getStoredValue(SessionParameter.TIME_ZONE)).normalized();
     }
 
     /** Without a {@code value}, it restores the one from the start of the session. */
@@ -123,7 +132,23 @@ final class SessionParameters {
         }
     }
 
+    /** pgjdbc sends a fixed offset with the sign of POSIX, which is positive west of UTC. An unknown zone is UTC. */
+    private static ZoneId parseJdbcZone(String name) {
+        try {
+            return name.matches("GMT[+-].*")
+                    ? ZoneOffset.ofTotalSeconds(
+                            -ZoneOffset.of(name.substring("GMT".length())).getTotalSeconds())
+                    : ZoneId.of(name, ZoneId.SHORT_IDS);
+        } catch (DateTimeException _) {
+            return ZoneOffset.UTC;
+        }
+    }
+
     private String getValue(SessionParameter parameter) {
+        return parameter == SessionParameter.TIME_ZONE ? parameter.getDefaultValue() : getStoredValue(parameter);
+    }
+
+    private String getStoredValue(SessionParameter parameter) {
         return transactionValues.getOrDefault(parameter, requireNonNull(committedValues.get(parameter)));
     }
 

@@ -21,6 +21,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,8 @@ final class BindContext {
     final Map<Integer, Set<Origin>> originsByParameterIndex = new HashMap<>();
     /** The times that {@link LocalComparison} has found to be computed from the clock. */
     final Set<Expression> clockValues = new LinkedHashSet<>();
+
+    final ClientTimes clientTimes = new ClientTimes(this);
     /** Whether a rounded quotient reaches the factor of an interval. */
     boolean hasQuotientFactor;
     /** The outer value of each dynamic parameter of a subquery. */
@@ -57,6 +60,9 @@ final class BindContext {
 
     /** The merged columns of USING that need a cast to the common type of their two sides. */
     final Map<Operation.MergedColumn, TypeName> mergedColumnTypes = new HashMap<>();
+
+    /** The line numbers of those {@link #mergedColumnTypes} whose other side is an instant in all rows. */
+    final Set<Integer> mergedInstantLineNumbers = new HashSet<>();
 
     /** The latest column of each seed. A repeated expression, such as an alias in HAVING, reads it again. */
     final Map<Long, ColumnReference> randomColumnsBySeed = new HashMap<>();
@@ -85,6 +91,16 @@ final class BindContext {
                 column,
                 originsByColumn.getOrDefault(
                         column, Types.isTemporal(column.type()) ? Set.of(Origin.LOCAL_TIME) : Set.of()));
+    }
+
+    /** Gives the merged {@code column} the type {@code timestamptz} if only the second of its {@code sides} is an instant. */
+    void recordMergedTimes(Operation.MergedColumn column, List<TrackedValue> sides) {
+        if (sides.getLast().isInstant() && !sides.getFirst().isInstant()) {
+            mergedColumnTypes.put(column, new TypeName("timestamptz", List.of()));
+            if (!sides.getLast().isLocalTime()) {
+                mergedInstantLineNumbers.add(column.lineNumber());
+            }
+        }
     }
 
     /** A client that binds a local time beside a column with the clock as its default must also read one. */

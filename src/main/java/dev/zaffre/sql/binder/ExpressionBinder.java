@@ -89,7 +89,7 @@ final class ExpressionBinder {
         this.windowResults = windowResults;
         this.context = context;
         this.fields = fields;
-        this.localTimeParameters = new LocalTimeParameters(context.columns, origins);
+        this.localTimeParameters = new LocalTimeParameters(context, origins);
         this.subqueries = new SubqueryBinder(context, inputs);
     }
 
@@ -158,6 +158,7 @@ final class ExpressionBinder {
         };
         origins.recordNode(node, value);
         localTimeParameters.recordNode(node, value);
+        context.clientTimes.recordNode(node, origins);
         return value;
     }
 
@@ -191,10 +192,7 @@ final class ExpressionBinder {
                 }
                 Casts.findMergedType(sides.getFirst().type(), sides.getLast().type())
                         .ifPresent(type -> context.mergedColumnTypes.put(column, type));
-                if (trackNode(call.getOperands().getLast()).isInstant()
-                        && !trackNode(call.getOperands().getFirst()).isInstant()) {
-                    context.mergedColumnTypes.put(column, new TypeName("timestamptz", List.of()));
-                }
+                context.recordMergedTimes(column, origins.listValues(call.getOperands()));
                 yield context.locateErrors(column.lineNumber(), () -> Operators.bind("=", sides));
             }
             case Operation.WithReference _ -> TRUE;
@@ -246,12 +244,13 @@ final class ExpressionBinder {
             List<Expression> row = bindRow(operands.getFirst());
             BoundRelation query =
                     subqueries.guardQuery(bindSubquery(operands.getLast()), branchCondition, SubqueryGuard::guard);
-            localTimeParameters.recordRowComparison(List.of(
+            List<List<TrackedValue>> trackedRows = List.of(
                     trackRow(operands.getFirst()),
-                    query.fields().stream().map(context::trackColumn).toList()));
+                    query.fields().stream().map(context::trackColumn).toList());
+            localTimeParameters.recordRowComparison(trackedRows);
             return () -> subqueries.bindQuantified(
                     localComparison == null
-                            ? row
+                            ? context.clientTimes.convertFirstRow(row, trackedRows)
                             : row.stream().map(localComparison::rejectAmbiguity).toList(),
                     quantified.group(1),
                     quantified.group(2).equals("all"),
@@ -263,7 +262,10 @@ final class ExpressionBinder {
                     operands.stream().map(this::trackRow).toList();
             localTimeParameters.recordRowComparison(trackedRows);
             return () -> compareRows(
-                    name, localComparison == null ? rows : LocalComparison.restoreTextFields(rows, trackedRows));
+                    name,
+                    localComparison == null
+                            ? context.clientTimes.convertRows(rows, trackedRows)
+                            : LocalComparison.restoreTextFields(rows, trackedRows));
         }
         if (operands.size() == 2
                 && ADDITIVE_OPERATORS.contains(name)
@@ -356,15 +358,18 @@ final class ExpressionBinder {
         boolean isCase = name.equals("case");
         List<Expression> values =
                 isCase || name.equals("coalesce") ? bindBranches(isCase, operands) : bindAll(operands);
+        boolean isComparison = ParameterTypes.isComparison(name) || name.equals("-");
         if (!ParameterContexts.isRecording()) {
-            return values;
+            return isComparison && localComparison == null
+                    ? context.clientTimes.convertOperands(values, origins.listValues(operands))
+                    : values;
         }
         List<TrackedValue> trackedValues = new ArrayList<>(origins.listValues(operands));
         // The members of a list of literals have no nodes.
         values.stream()
                 .skip(trackedValues.size())
                 .forEach(member -> trackedValues.add(new TrackedValue(member, Set.of())));
-        if (ParameterTypes.isComparison(name) || name.equals("-")) {
+        if (isComparison) {
             localTimeParameters.recordComparison(trackedValues);
         } else {
             localTimeParameters.recordUnification(trackedValues);

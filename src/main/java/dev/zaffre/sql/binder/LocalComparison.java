@@ -12,6 +12,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.parser.ClientOffsets;
 import dev.zaffre.sql.parser.Operation;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -44,7 +45,7 @@ final class LocalComparison {
     /** Whether a parameter is cast to {@code timestamp}, which makes a value of an unknown kind a local time. */
     private final boolean hasCastParameter;
 
-    private LocalComparison(BindContext context, ZoneOffset offset, boolean hasCastParameter) {
+    LocalComparison(BindContext context, ZoneOffset offset, boolean hasCastParameter) {
         this.hasCastParameter = hasCastParameter;
         this.context = context;
         offsetMicros = TimeUnit.SECONDS.toMicros(offset.getTotalSeconds());
@@ -221,6 +222,8 @@ final class LocalComparison {
     }
 
     private static boolean hasOffsets(BindContext context) {
-        return !context.source.parameters().getOffsets().offsetsByIndex().isEmpty();
+        ClientOffsets offsets = context.source.parameters().getOffsets();
+        return !offsets.offsetsByIndex().isEmpty()
+                || !offsets.clientTimeIndexes().isEmpty();
     }
 }

@@ -38,9 +38,11 @@ final class LocalTimeParameters {
 
     private final ColumnRegistry columns;
     private final ValueOrigins origins;
+    private final boolean usesLocalZone;
 
-    LocalTimeParameters(ColumnRegistry columns, ValueOrigins origins) {
-        this.columns = columns;
+    LocalTimeParameters(BindContext context, ValueOrigins origins) {
+        this.columns = context.columns;
+        this.usesLocalZone = context.source.parameters().getOffsets().usesLocalZone();
         this.origins = origins;
     }
 
@@ -86,10 +88,17 @@ final class LocalTimeParameters {
                     .forEach(index -> recordComparands(Lists.transform(rows, row -> row.get(index))));
         } else if (origins.listValues(operands).size() == operands.size()) {
             List<RexNode> others = operands.subList(1, operands.size());
-            others.forEach(other -> recordComparand(other, classifyComparand(operands.getFirst())));
+            others.forEach(other -> recordOperand(other, classifyComparand(operands.getFirst())));
             if (others.stream().map(this::classifyComparand).distinct().count() == 1) {
-                recordComparand(operands.getFirst(), classifyComparand(others.getFirst()));
+                recordOperand(operands.getFirst(), classifyComparand(others.getFirst()));
             }
+        }
+    }
+
+    /** {@link ClientTimes} converts an {@code operand} that a single parameter determines, after its arithmetic. */
+    private void recordOperand(RexNode operand, Comparand comparand) {
+        if (comparand != Comparand.INSTANT || !ClientTimes.isDerivedFromPlaceholder(operand)) {
+            recordComparand(operand, comparand);
         }
     }
 
@@ -128,7 +137,7 @@ final class LocalTimeParameters {
         List<TrackedValue> firstTyped =
                 operands.stream().filter(TrackedValue::hasOrigin).limit(1).toList();
         recordInstants(operands, firstTyped);
-        if (operands.stream().anyMatch(TrackedValue::isLocalTime)) {
+        if (operands.stream().anyMatch(operand -> operand.isLocalTime() && (usesLocalZone || !operand.isInstant()))) {
             boolean meetsInstant =
                     firstTyped.getFirst().isInstant() && !firstTyped.getFirst().isLocalTime();
             (meetsInstant ? firstTyped : operands).forEach(operand -> recordLocalValue(operand.value()));

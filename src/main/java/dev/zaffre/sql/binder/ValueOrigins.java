@@ -2,7 +2,9 @@ package dev.zaffre.sql.binder;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.binder.TrackedValue.Origin;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import java.util.EnumSet;
@@ -59,13 +61,13 @@ final class ValueOrigins {
         Set<Origin> origins = switch (ExpressionBinder.findOperation(node)) {
             case Operation.Cast cast
             when Types.isTemporal(value.type()) ->
-                cast.target().name().equals("timestamptz") && hasLocalFields(operands.getFirst())
+                cast.target().name().equals("timestamptz")
+                                && hasLocalFields(operands.getFirst())
+                                && !context.mergedInstantLineNumbers.contains(cast.lineNumber())
                         ? ZONED_LOCAL_TIME
                         : convertTime(
                                 getValue(operands.getFirst()),
                                 cast.target().name().equals("timestamptz"));
-            case Operation.Named named
-            when named.name().equals("at_timezone") && isColumnAtUtc(operands) -> ZONED_LOCAL_TIME;
             case Operation.Named named
             when named.name().equals("at_timezone") ->
                 convertTime(
@@ -102,24 +104,23 @@ final class ValueOrigins {
         }
         return !containsParameter(time)
                 && !LocalComparison.endsWithOffset(source.value())
+                && !appendsOffset(source.value())
                 && !(source.value() instanceof Expression.ColumnReference column
                         && context.columns.findDefinition(column) instanceof Expression.Literal);
+    }
+
+    /** Returns whether {@code text} is a concatenation that ends with a constant offset, as in {@code time || '+00'}. */
+    private static boolean appendsOffset(Expression text) {
+        return text instanceof Expression.Call call
+                && call.function() == ScalarFunction.CONCAT
+                && call.arguments().getLast() instanceof Expression.Literal suffix
+                && LocalComparison.endsWithOffset(Scalars.toLiteral("00:00" + suffix.text()));
     }
 
     private boolean containsParameter(RexNode node) {
         return ExpressionBinder.findOperation(node) instanceof Operation.Placeholder placeholder
                 ? context.source.isParameter(placeholder.lineNumber())
                 : ExpressionBinder.getOperands(node).stream().anyMatch(this::containsParameter);
-    }
-
-    /** A column without a cast may hold instants, which AT TIME ZONE converts to local times. */
-    private boolean isColumnAtUtc(List<RexNode> operands) {
-        return getValue(operands.getFirst()).origins().equals(Set.of(Origin.LOCAL_TIME))
-                && !(ExpressionBinder.findOperation(operands.getFirst()) instanceof Operation.Cast)
-                && !new TimeZones(this).convertsFromInstant(operands.getFirst())
-                && getValue(operands.getLast()).value() instanceof Expression.Literal zone
-                && !containsParameter(operands.getLast())
-                && "UTC".equalsIgnoreCase(zone.text());
     }
 
     private Origin getTimestampOrigin(int lineNumber) {

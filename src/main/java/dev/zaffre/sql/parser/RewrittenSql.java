@@ -54,6 +54,12 @@ public record RewrittenSql(
                 .map(token -> parameters.getOffsets().offsetsByIndex().get(Parameters.getIndex(token)));
     }
 
+    /** Returns whether the placeholder at {@code lineNumber} is among {@link ClientOffsets#clientTimeIndexes}. */
+    public boolean isClientTime(int lineNumber) {
+        return isParameter(lineNumber)
+                && parameters.getOffsets().clientTimeIndexes().contains(Parameters.getIndex(getToken(lineNumber)));
+    }
+
     /** Records the type of the context of the placeholder at {@code lineNumber}, if it is a parameter. */
     public void suggestParameterType(int lineNumber, Supplier<Optional<ParameterType>> contextType) {
         Token token = getToken(lineNumber);

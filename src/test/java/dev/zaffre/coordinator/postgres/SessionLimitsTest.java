@@ -63,9 +63,7 @@ class SessionLimitsTest {
     @Test
     void readersOfWideRowsWaitForBuffersBesideAStalledClient(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
             throws IOException {
-        cluster.close();
-        DuckDb.writeParquet(dataDirectory.resolve("items/0.parquet"), "SELECT 12000000 AS size");
-        cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of("http.buffer_limit", "32MB"));
+        restartWithBufferLimit(dataDirectory, stateDirectory, 12_000_000);
         try (Closer closer = Closer.create();
                 ExecutorService executor = Executors.newCachedThreadPool()) {
             List<Socket> sockets = new ArrayList<>();
@@ -98,9 +96,7 @@ class SessionLimitsTest {
     @Test
     void aSlowReaderOfAWideRowKeepsItsShareOfTheBuffers(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
             throws Exception {
-        cluster.close();
-        DuckDb.writeParquet(dataDirectory.resolve("items/0.parquet"), "SELECT 40000000 AS size");
-        cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of("http.buffer_limit", "32MB"));
+        restartWithBufferLimit(dataDirectory, stateDirectory, 40_000_000);
         try (Socket slowSocket = openSession();
                 Socket waitingSocket = openSession()) {
             for (Socket socket : List.of(slowSocket, waitingSocket)) {
@@ -151,6 +147,12 @@ class SessionLimitsTest {
                     .contains("53000", "query.heap_limit");
         }
         openSession().close();
+    }
+
+    private void restartWithBufferLimit(Path dataDirectory, Path stateDirectory, int rowSize) {
+        cluster.close();
+        DuckDb.writeParquet(dataDirectory.resolve("items/0.parquet"), "SELECT " + rowSize + " AS size");
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of("http.buffer_limit", "32MB"));
     }
 
     private static String prepareStatements(Socket socket) throws IOException {

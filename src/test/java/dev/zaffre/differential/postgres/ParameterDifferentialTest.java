@@ -4,37 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import com.google.common.base.CharMatcher;
-import dev.zaffre.testing.DuckDb;
-import dev.zaffre.testing.TestCluster;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Date;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
-import java.sql.Types;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.List;
-import java.util.Map;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvFileSource;
@@ -45,43 +34,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Binds the same values through pgjdbc here and in PostgreSQL, and compares the inferred types and the rows. */
 @EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
-class ParameterDifferentialTest {
-    /** The driver changes to a named statement and binary values at the fifth execution. */
-    private static final int EXECUTION_COUNT = 7;
-
-    private static final Instant NOON_IN_NEW_YORK = Instant.parse("2026-01-01T17:00:00Z");
+class ParameterDifferentialTest extends ParameterDifferentialFixture {
     private static final BigDecimal LONG_TENTH =
             new BigDecimal("0.1000000000000000055511151231257827021181583404541015625");
-    private static final String SAMPLE = """
-            SELECT n::bigint AS id, 9007199254740992 + n AS large_id, n::int AS quantity, n::smallint AS rating,
-                (n * 0.1)::decimal(12,2) AS amount, (n * 0.1)::text::real AS ratio, DATE '2026-01-01' + n::int AS sale_date,
-                TIMESTAMP '2026-01-01' + n * INTERVAL '1 hour' AS sold_at,
-                ('123e4567-e89b-12d3-a456-426614174' || (100 + n))::uuid AS token
-            FROM generate_series(0, 23) s(n)""";
-
-    private static PostgresServer server;
-    private static TestCluster cluster;
-    private static Connection connection;
-    private static Connection simpleConnection;
-
-    @BeforeAll
-    static void startServers(@TempDir Path dataDirectory, @TempDir Path stateDirectory) throws Exception {
-        server = new PostgresServer();
-        server.executeSql("CREATE TABLE sample AS " + SAMPLE);
-        DuckDb.writeParquet(dataDirectory.resolve("sample/0.parquet"), SAMPLE);
-        cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of());
-        String url = cluster.getUrl().replace("http:", "jdbc:postgresql:") + "/zaffre?user=ann";
-        connection = DriverManager.getConnection(url);
-        simpleConnection = DriverManager.getConnection(url + "&preferQueryMode=simple");
-    }
-
-    @AfterAll
-    static void stopServers() throws Exception {
-        server.close();
-        connection.close();
-        simpleConnection.close();
-        cluster.close();
-    }
 
     /** A string is bound without a type. */
     static Stream<Arguments> listCases() {
@@ -157,13 +112,12 @@ class ParameterDifferentialTest {
         assertRows(sql, value, readRows(server.getConnection(), sql, value));
     }
 
-    /** The expected count is PostgreSQL's in a session with the time zone of the value. */
+    /** The expected count is PostgreSQL's in a session with the time zone of the value. Released versions ignore it in UTC too. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT count(*) FROM sample WHERE sold_at < coalesce(?, now())",
                 "SELECT count(*) FROM sample WHERE coalesce(?, now()) > sold_at",
-                "SELECT count(*) FROM sample WHERE coalesce(sold_at, now()) < ?",
                 "SELECT count(*) FROM sample WHERE sold_at < least(?, now())::timestamp",
                 "SELECT count(*) FROM sample WHERE sold_at <= coalesce(?, now()) - INTERVAL '1 hour'",
                 "SELECT count(*) FROM sample WHERE sold_at < date_trunc('hour', coalesce(?, now()))",
@@ -173,6 +127,7 @@ class ParameterDifferentialTest {
             })
     void aTimestampWithTheClockAsItsDefaultKeepsItsLocalTime(String sql) throws SQLException {
         assertRows(sql, Timestamp.from(NOON_IN_NEW_YORK), List.of("12"));
+        assertRowsInNewYork(sql, Timestamp.from(NOON_IN_NEW_YORK), List.of("12"));
     }
 
     @ParameterizedTest
@@ -228,59 +183,123 @@ class ParameterDifferentialTest {
     @ValueSource(
             strings = {
                 "SELECT to_timestamp(1767225600 + id * 3600) AS x FROM sample",
+                "SELECT sold_at AT TIME ZONE 'UTC' AS x FROM sample",
+                "SELECT sold_at AT TIME ZONE 'UTC' AS x FROM sample GROUP BY 1",
                 "SELECT sold_at::timestamp AT TIME ZONE 'UTC' AS x FROM sample GROUP BY 1",
+                "SELECT (sold_at::text || '+00')::timestamptz AS x FROM sample",
                 "SELECT to_timestamp(1767225600 + id * 3600) AS x FROM sample UNION SELECT to_timestamp(1767225600)"
             })
     void anOffsetAppliesBesideAnInstantOfADerivedTable(String query) throws SQLException {
+        String sql = "SELECT count(*) FROM (" + query + ") s WHERE x < ?";
+        assertRows(sql, Timestamp.from(NOON_IN_NEW_YORK), List.of("17"));
+        assertRowsInNewYork(sql, Timestamp.from(NOON_IN_NEW_YORK), List.of("17"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sold_at::timestamptz AS x FROM sample UNION SELECT to_timestamp(1767225600)",
+                "SELECT coalesce(sold_at, now()) AS x FROM sample",
+                "SELECT t::timestamptz AS x FROM (SELECT sold_at::text || 'Z' AS t FROM sample) texts"
+            })
+    void anOffsetAppliesBesideAColumnInUtc(String query) throws SQLException {
         assertRows(
                 "SELECT count(*) FROM (" + query + ") s WHERE x < ?", Timestamp.from(NOON_IN_NEW_YORK), List.of("17"));
     }
 
     @Test
-    @ExpectedToFail(value = "A column does not tell whether it holds instants", withExceptions = AssertionError.class)
-    void anOffsetAppliesBesideAColumnInUtc() throws SQLException {
-        for (String time : List.of("sold_at AT TIME ZONE 'UTC'", "(sold_at::text || '+00')::timestamptz")) {
-            anOffsetAppliesBesideAnInstantOfADerivedTable("SELECT " + time + " AS x FROM sample");
-        }
+    @ExpectedToFail(
+            value = "Outside UTC, a column of text is cast as a local time",
+            withExceptions = AssertionError.class)
+    void anOffsetAppliesBesideTextWithOffsets() throws SQLException {
+        eachBranchIsComparedByItsKind(
+                "SELECT id FROM (SELECT id, sold_at::text || 'Z' AS t FROM sample) texts WHERE t::timestamptz < ?");
     }
 
     @ParameterizedTest
     @CsvFileSource(resources = "/postgres/clock-conditions.txt", delimiter = '|')
     void aLocalParameterIsComparedWithTheClockInItsZone(String condition) throws SQLException {
-        String sql = addEvents("SELECT id FROM events WHERE " + condition);
-        Timestamp value = Timestamp.from(NOON_IN_NEW_YORK);
-        try (Statement statement = server.getConnection().createStatement()) {
-            statement.execute("BEGIN; SET LOCAL TIME ZONE 'America/New_York'");
-            try (Connection extended = connectFromNewYork("extended");
-                    Connection simple = connectFromNewYork("simple")) {
-                List<String> expectedRows = readRows(server.getConnection(), sql, value);
-                for (int execution = 1; execution <= EXECUTION_COUNT; execution++) {
-                    assertThat(readRows(extended, sql, value)).as(condition).isEqualTo(expectedRows);
-                }
-                assertThat(readRows(simple, sql, value))
-                        .as("%s inlined", condition)
-                        .isEqualTo(expectedRows);
-            } finally {
-                statement.execute("ROLLBACK");
+        eachBranchIsComparedByItsKind("SELECT id FROM events WHERE " + condition);
+    }
+
+    /** The Calendar of each value is in New York. */
+    @ParameterizedTest
+    @ValueSource(strings = {"Etc/Zulu", "GMT+00:00", "GMT+03:00", "Asia/Tokyo", "America/Los_Angeles"})
+    void theZoneOfTheJvmReplacesTheOffsetOfATimestamp(String zone) throws SQLException {
+        try (Connection database = connectFromZone(zone, getUrl("extended"));
+                Connection oracle = connectFromZone(zone, getOracleUrl())) {
+            for (String time : List.of("?::timestamp", "coalesce(?, sold_at)")) {
+                assertSameRows(database, oracle, "SELECT id FROM events WHERE INSTANT < " + time);
             }
         }
     }
 
-    /** The driver sends the default zone of the JVM as a startup parameter. */
-    private static Connection connectFromNewYork(String queryMode) throws SQLException {
-        TimeZone defaultZone = TimeZone.getDefault();
-        TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
-        try {
-            return DriverManager.getConnection(connection.getMetaData().getURL() + "&preferQueryMode=" + queryMode);
-        } finally {
-            TimeZone.setDefault(defaultZone);
+    @Test
+    void aPreparedStatementFollowsTheTimeZoneOfTheSession() throws SQLException {
+        try (Connection database = connectFromZone("America/New_York", getUrl("extended"));
+                Connection oracle = connectFromZone("America/New_York", getOracleUrl())) {
+            for (String command : List.of(
+                    "SET TIME ZONE 'UTC'",
+                    "RESET TIME ZONE",
+                    "BEGIN; SET LOCAL TIME ZONE 'UTC'",
+                    "COMMIT",
+                    "BEGIN; SET TIME ZONE 'UTC'",
+                    "ROLLBACK",
+                    "SET timezone = 'UTC'",
+                    "RESET ALL")) {
+                executeSql(database, command);
+                executeSql(oracle, command);
+                assertSameRows(database, oracle, "SELECT id FROM events WHERE INSTANT < ?::timestamp");
+                assertSameRows(database, oracle, "SELECT id FROM events WHERE coalesce(ended_at, CLOCK) < ?");
+            }
+            assertThat(readRows(database, "SHOW TimeZone", "")).containsExactly("UTC");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sold_at < ?", "coalesce(ended_at, CLOCK) < ?", "INSTANT < ?::timestamp"})
+    void aCursorKeepsTheMeaningOfItsParameter(String condition) throws SQLException {
+        String sql = addEvents("SELECT id FROM events WHERE " + condition);
+        Timestamp value = Timestamp.from(NOON_IN_NEW_YORK);
+        for (Connection database : List.of(newYorkConnection, simpleNewYorkConnection)) {
+            try (PreparedStatement statement = database.prepareStatement("DECLARE c CURSOR WITH HOLD FOR " + sql)) {
+                statement.setTimestamp(1, value, Calendar.getInstance(TimeZone.getTimeZone("America/New_York")));
+                statement.execute();
+                assertThat(readRows(database, "FETCH ALL FROM c", "")).isEqualTo(readRows(newYorkOracle, sql, value));
+            } finally {
+                executeSql(database, "CLOSE ALL");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0001-01-05T00:00:00Z", "1880-01-01T00:00:00Z", "+10000-01-01T04:59:59Z"})
+    void aDistantTimestampIsComparedInTheClientZone(String instant) throws SQLException {
+        String sql = addEvents("SELECT id FROM events WHERE sold_at < ? OR INSTANT < ?::timestamp");
+        Timestamp value = Timestamp.from(Instant.parse(instant));
+        assertRowsInNewYork(sql, value, readRows(newYorkOracle, sql, value));
     }
 
     @Test
     @ExpectedToFail(value = "A column is compared with the clock in UTC", withExceptions = AssertionError.class)
     void aLocalColumnIsComparedWithTheClockInTheClientZone() throws SQLException {
         aLocalParameterIsComparedWithTheClockInItsZone("coalesce(ended_at, ?) > CLOCK");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The catalog does not record which columns hold instants",
+            withExceptions = AssertionError.class)
+    void aColumnOfInstantsAtUtcIsALocalTime() throws SQLException {
+        String sql = "SELECT happened_at AT TIME ZONE 'UTC' FROM ";
+        assertThat(describeColumn(connection, sql + "zoned"))
+                .isEqualTo(describeColumn(server.getConnection(), sql + "(" + ZONED_SAMPLE + ") zoned"));
+    }
+
+    private static String describeColumn(Connection database, String sql) throws SQLException {
+        try (PreparedStatement statement = database.prepareStatement(sql)) {
+            return statement.getMetaData().getColumnTypeName(1);
+        }
     }
 
     @Test
@@ -309,15 +328,19 @@ class ParameterDifferentialTest {
                 "x IN (SELECT ? INTERSECT SELECT x FROM instants)",
                 "x IN (VALUES (now()), (?))",
                 "x IN (SELECT * FROM generate_series(?, to_timestamp(1767312000), INTERVAL '1 hour'))",
+                "id IN (SELECT id FROM (SELECT sold_at AS x FROM sample) s JOIN instants USING (x) WHERE x > ?)",
+                "id IN (SELECT id FROM sample GROUP BY id HAVING (max(sold_at) > ?) <> (max(sold_at AT TIME ZONE 'UTC') > ?))",
                 "id IN (SELECT id FROM instants JOIN (SELECT sold_at AS x FROM sample) s USING (x) WHERE x > ?)",
                 "id IN (SELECT id FROM sample GROUP BY id HAVING (max(sold_at) > ?) <> (max(sold_at::timestamp AT TIME ZONE 'UTC') > ?))",
                 "extract(hour FROM x AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo') = 2",
                 "nullif(sold_at, x + INTERVAL '1 day') < ?"
             })
     void anInstantStaysOneInEveryExpressionAndRelation(String condition) throws SQLException {
-        anIndirectlyUsedTimestampHasTheSameMeaning(
-                "WITH instants AS (SELECT *, to_timestamp(1767225600 + id * 3600) AS x FROM sample)"
-                        + " SELECT id FROM instants a WHERE " + condition + " ORDER BY 1");
+        String sql = "WITH instants AS (SELECT *, to_timestamp(1767225600 + id * 3600) AS x FROM sample)"
+                + " SELECT id FROM instants a WHERE " + condition + " ORDER BY 1";
+        anIndirectlyUsedTimestampHasTheSameMeaning(sql);
+        Timestamp value = Timestamp.from(NOON_IN_NEW_YORK);
+        assertRowsInNewYork(sql, value, readRows(server.getConnection(), sql, value));
     }
 
     @Test
@@ -335,6 +358,7 @@ class ParameterDifferentialTest {
     @ValueSource(
             strings = {
                 "SELECT id FROM events WHERE coalesce(ended_at, CLOCK) < ?",
+                "SELECT id FROM events WHERE coalesce(sold_at, now()) < ?",
                 "SELECT id FROM events WHERE (CASE WHEN id > 3 THEN sold_at ELSE CLOCK END, id) < (?, 0)",
                 "SELECT id FROM events WHERE coalesce(ended_at, CLOCK + id * INTERVAL '1 hour') < ?",
                 "SELECT id FROM events WHERE date_trunc('hour', coalesce(ended_at, CLOCK)) < ?",
@@ -354,14 +378,7 @@ class ParameterDifferentialTest {
     void eachBranchIsComparedByItsKind(String query) throws SQLException {
         String sql = addEvents(query);
         Timestamp value = Timestamp.from(NOON_IN_NEW_YORK);
-        try (Statement statement = server.getConnection().createStatement()) {
-            statement.execute("BEGIN; SET LOCAL TIME ZONE 'America/New_York'");
-            try {
-                assertRows(sql, value, readRows(server.getConnection(), sql, value));
-            } finally {
-                statement.execute("ROLLBACK");
-            }
-        }
+        assertRowsInNewYork(sql, value, readRows(newYorkOracle, sql, value));
     }
 
     @ParameterizedTest
@@ -371,6 +388,7 @@ class ParameterDifferentialTest {
                 "(SELECT min(g) FROM generate_series(date_trunc('day', CLOCK), CLOCK, INTERVAL '1 day') s(g))",
                 "to_timestamp(sold_at::text, 'YYYY-MM-DD HH24:MI:SS')",
                 "sold_at::timestamptz",
+                "sold_at AT TIME ZONE 'UTC'",
                 "sold_at::text::timestamptz",
                 "CLOCK::date::timestamptz",
                 "TIMESTAMPTZ '2026-01-01 14:00'",
@@ -380,14 +398,8 @@ class ParameterDifferentialTest {
             })
     void aZonedTimeWithLocalFieldsIsNotShifted(String time) throws SQLException {
         String sql = addEvents("SELECT " + time + " FROM events");
-        try (Statement statement = server.getConnection().createStatement()) {
-            statement.execute("BEGIN; SET LOCAL TIME ZONE 'America/New_York'");
-            try {
-                assertThat(readTimestamp(connection, sql)).isEqualTo(readTimestamp(server.getConnection(), sql));
-            } finally {
-                statement.execute("ROLLBACK");
-            }
-        }
+        assertThat(readTimestamp(newYorkConnection, sql)).isEqualTo(readTimestamp(newYorkOracle, sql));
+        assertThat(readTimestamp(connection, sql)).isEqualTo(readTimestamp(server.getConnection(), sql));
         eachBranchIsComparedByItsKind("SELECT id FROM events WHERE " + time + " > ?");
     }
 
@@ -403,14 +415,9 @@ class ParameterDifferentialTest {
     void aTimeOfAnUnknownKindIsRefusedOnlyIfItsKindDecides() throws SQLException {
         String sql = addEvents(
                 "SELECT count(*) FROM (SELECT date_trunc('hour', coalesce(ended_at, CLOCK)) AS x FROM events) e WHERE x < ?");
-        assertRows(sql, Timestamp.from(NOON_IN_NEW_YORK.plus(Duration.ofDays(1))), List.of("24"));
-        assertThatThrownBy(() -> readRows(connection, sql, Timestamp.from(NOON_IN_NEW_YORK)))
+        assertRowsInNewYork(sql, Timestamp.from(NOON_IN_NEW_YORK.plus(Duration.ofDays(1))), List.of("24"));
+        assertThatThrownBy(() -> readRows(newYorkConnection, sql, Timestamp.from(NOON_IN_NEW_YORK)))
                 .hasMessageContaining("cast the parameter");
-    }
-
-    private static String addEvents(String query) {
-        return "WITH events AS (SELECT *, CASE WHEN id > 3 THEN sold_at END AS ended_at FROM sample) "
-                + query.replace("CLOCK", "least(now(), '2026-01-01 14:00:00.5+00')") + " ORDER BY 1";
     }
 
     @ParameterizedTest
@@ -423,7 +430,7 @@ class ParameterDifferentialTest {
                 "sold_at::timestamptz AT TIME ZONE 'Asia/Tokyo'"
             })
     void keysetPaginationReturnsEachRowOnce(String key) throws SQLException {
-        for (Connection database : List.of(connection, simpleConnection)) {
+        for (Connection database : List.of(connection, simpleConnection, newYorkConnection, simpleNewYorkConnection)) {
             for (String zone : List.of("America/New_York", "Europe/Berlin")) {
                 assertThat(countPaginatedRows(database, key, Calendar.getInstance(TimeZone.getTimeZone(zone))))
                         .as(zone)
@@ -452,7 +459,7 @@ class ParameterDifferentialTest {
             value = "A result column has one type, and pgjdbc reads a timestamp in its own zone",
             withExceptions = AssertionError.class)
     void theClockAsTheDefaultOfAColumnIsReadAsAnInstant() throws SQLException {
-        try (Statement statement = connection.createStatement();
+        try (Statement statement = newYorkConnection.createStatement();
                 ResultSet rows = statement.executeQuery(
                         addEvents("SELECT coalesce(ended_at, CLOCK), CLOCK FROM events WHERE id = 0"))) {
             rows.next();
@@ -539,10 +546,10 @@ class ParameterDifferentialTest {
     }
 
     private static void assertDefaultPrecedes(String defaultValue, Duration timeFromNow) throws SQLException {
-        assertRows(
-                "SELECT coalesce(max(sold_at), " + defaultValue + ") < ? FROM sample WHERE id < 0",
-                Timestamp.from(Instant.now().plus(timeFromNow)),
-                List.of("true"));
+        String sql = "SELECT coalesce(max(sold_at), " + defaultValue + ") < ? FROM sample WHERE id < 0";
+        Timestamp value = Timestamp.from(Instant.now().plus(timeFromNow));
+        assertRows(sql, value, List.of("true"));
+        assertRowsInNewYork(sql, value, List.of("true"));
     }
 
     @Test
@@ -551,50 +558,5 @@ class ParameterDifferentialTest {
                 "SELECT count(*) FROM (SELECT sold_at, sold_at::timestamptz AS x FROM sample) s WHERE sold_at < ?",
                 Timestamp.from(NOON_IN_NEW_YORK),
                 List.of("12"));
-    }
-
-    private static void assertRows(String sql, Object value, List<String> expectedRows) throws SQLException {
-        for (int execution = 1; execution <= EXECUTION_COUNT; execution++) {
-            assertThat(readRows(connection, sql, value))
-                    .as("%s at execution %d", value, execution)
-                    .isEqualTo(expectedRows);
-        }
-        assertThat(readRows(simpleConnection, sql, value))
-                .as("%s inlined", value)
-                .isEqualTo(expectedRows);
-    }
-
-    private static String describeParameter(Connection database, String sql) throws SQLException {
-        // The driver would reuse the parameter types of an equal text.
-        try (PreparedStatement statement = database.prepareStatement(sql + " ")) {
-            return statement.getParameterMetaData().getParameterTypeName(1);
-        }
-    }
-
-    private static List<String> readRows(Connection database, String sql, Object value) throws SQLException {
-        Calendar calendar = Calendar.getInstance(TimeZone.getTimeZone("America/New_York"));
-        try (PreparedStatement statement = database.prepareStatement(sql + " -- " + value)) {
-            for (int index = 1; index <= CharMatcher.is('?').countIn(sql); index++) {
-                switch (value) {
-                    case Timestamp time -> statement.setTimestamp(index, time, calendar);
-                    case Date date -> statement.setDate(index, date, calendar);
-                    case String text -> statement.setObject(index, text, Types.OTHER);
-                    default -> statement.setObject(index, value);
-                }
-            }
-            List<String> values = new ArrayList<>();
-            try (ResultSet rows = statement.executeQuery()) {
-                while (rows.next()) {
-                    Object cell = rows.getObject(1);
-                    values.add(
-                            cell instanceof Number
-                                    ? new BigDecimal(cell.toString())
-                                            .stripTrailingZeros()
-                                            .toPlainString()
-                                    : String.valueOf(cell));
-                }
-            }
-            return values;
-        }
     }
 }

@@ -1,0 +1,162 @@
+package dev.zaffre.sql.binder;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.parser.ClientOffsets;
+import dev.zaffre.sql.parser.Operation;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.calcite.rex.RexNode;
+
+/**
+ * Tracks the values that are computed from a {@code timestamp} parameter in the client's zone, also through derived tables,
+ * and applies that zone where they are compared with instants.
+ */
+final class ClientTimes {
+    private final BindContext context;
+    /** The nearest constant from which each tracked value is computed. */
+    private final IdentityHashMap<Expression, Expression> constantsByTime = new IdentityHashMap<>();
+
+    ClientTimes(BindContext context) {
+        this.context = context;
+    }
+
+    static boolean isDerivedFromPlaceholder(RexNode node) {
+        return ExpressionBinder.findOperation(node) instanceof Operation.Placeholder
+                || findSource(node)
+                        .filter(ClientTimes::isDerivedFromPlaceholder)
+                        .isPresent();
+    }
+
+    /** {@code origins} has the values of {@code node} and of its operands. */
+    void recordNode(RexNode node, ValueOrigins origins) {
+        Expression value = origins.getValue(node).value();
+        if (ExpressionBinder.findOperation(node) instanceof Operation.Placeholder placeholder
+                && context.source.isClientTime(placeholder.lineNumber())) {
+            constantsByTime.put(value, value);
+        } else if (!constantsByTime.isEmpty()) {
+            findSource(node)
+                    .ifPresent(source ->
+                            recordSource(value, origins.getValue(source).value()));
+        }
+    }
+
+    /** Tracks {@code value} if {@code source}, from which it is computed, is tracked. */
+    void recordSource(Expression value, Expression source) {
+        findConstant(source)
+                .ifPresent(constant -> constantsByTime.put(value, value instanceof Literal ? value : constant));
+    }
+
+    /** Converts {@code values}, the leading ones of {@code operands}, for a comparison of the first operand with the others. */
+    List<Expression> convertOperands(List<Expression> values, List<TrackedValue> operands) {
+        if (constantsByTime.isEmpty() || operands.size() < Math.max(2, values.size())) {
+            return values;
+        }
+        TrackedValue first = operands.getFirst();
+        List<TrackedValue> others = operands.subList(1, operands.size());
+        boolean convertsToUtc = isInstantInAllRows(first) || others.stream().allMatch(this::isInstantInAllRows);
+        boolean convertsToLocalTime = isClientTime(first) || others.stream().allMatch(this::isClientTime);
+        List<Expression> results = new ArrayList<>(values);
+        for (int index = 0; index < values.size(); index++) {
+            TrackedValue operand = operands.get(index);
+            if (isClientTime(operand)) {
+                if (convertsToUtc) {
+                    results.set(index, convertToUtc(operand.value()));
+                }
+            } else if (!convertsToUtc && convertsToLocalTime && operand.isInstant()) {
+                results.set(index, convertToLocalTime(operand, index == 0 ? others.getFirst() : first));
+            }
+        }
+        return results;
+    }
+
+    /** Applies {@link #convertOperands} to each field of {@code rows}, the leading ones of {@code trackedRows}. */
+    List<List<Expression>> convertRows(List<List<Expression>> rows, List<List<TrackedValue>> trackedRows) {
+        int fieldCount = rows.getFirst().size();
+        if (constantsByTime.isEmpty() || trackedRows.stream().anyMatch(row -> row.size() != fieldCount)) {
+            return rows;
+        }
+        List<List<Expression>> fields = IntStream.range(0, fieldCount)
+                .mapToObj(field -> convertOperands(
+                        Lists.transform(rows, row -> row.get(field)),
+                        Lists.transform(trackedRows, row -> row.get(field))))
+                .toList();
+        return IntStream.range(0, rows.size())
+                .mapToObj(row -> fields.stream().map(field -> field.get(row)).toList())
+                .toList();
+    }
+
+    List<Expression> convertFirstRow(List<Expression> row, List<List<TrackedValue>> trackedRows) {
+        return convertRows(List.of(row), trackedRows).getFirst();
+    }
+
+    /** Returns the time that {@code node} casts, truncates or shifts. */
+    private static Optional<RexNode> findSource(RexNode node) {
+        List<RexNode> operands = ExpressionBinder.getOperands(node);
+        return switch (ExpressionBinder.findOperation(node)) {
+            case Operation.Cast cast
+            when cast.target().name().matches("timestamp(tz)?") -> Optional.of(operands.getFirst());
+            case Operation.Named named when named.name().equals("date_trunc") -> Optional.of(operands.getLast());
+            case Operation.Named named
+            when named.name().matches("[+-]") && operands.stream().anyMatch(ExpressionBinder::isInterval) ->
+                operands.stream()
+                        .filter(operand -> !ExpressionBinder.isInterval(operand))
+                        .findAny();
+            case null, default -> Optional.empty();
+        };
+    }
+
+    private Expression convertToUtc(Expression time) {
+        return Scalars.call(
+                ScalarFunction.FROM_LOCAL_TIME,
+                Type.TIMESTAMP,
+                time,
+                Scalars.toLiteral(getOffsets().zoneId()));
+    }
+
+    /** Adds the offset of the client's zone at {@code clientTime} to the rows in which {@code operand} is an instant. */
+    private Expression convertToLocalTime(TrackedValue operand, TrackedValue clientTime) {
+        if (!(Coercions.coerce(findConstant(clientTime.value()).orElseThrow(), Type.TIMESTAMP)
+                        instanceof Literal literal
+                && literal.getValue() instanceof LocalDateTime time)) {
+            return operand.value();
+        }
+        LocalComparison comparison = new LocalComparison(
+                context,
+                time.atZone(ZoneId.of(getOffsets().zoneId()))
+                        .withLaterOffsetAtOverlap()
+                        .getOffset(),
+                /* hasCastParameter= */ true);
+        return comparison.rejectAmbiguity(comparison.convertOperand(operand));
+    }
+
+    private boolean isInstantInAllRows(TrackedValue operand) {
+        return operand.isInstant() && !operand.isLocalTime() && !isClientTime(operand);
+    }
+
+    private boolean isClientTime(TrackedValue operand) {
+        return operand.value().type().equals(Type.TIMESTAMP)
+                && findConstant(operand.value()).isPresent();
+    }
+
+    private Optional<Expression> findConstant(Expression value) {
+        if (!constantsByTime.containsKey(value) && value instanceof ColumnReference column) {
+            return Optional.ofNullable(context.columns.findDefinition(column)).flatMap(this::findConstant);
+        }
+        return Optional.ofNullable(constantsByTime.get(value));
+    }
+
+    private ClientOffsets getOffsets() {
+        return context.source.parameters().getOffsets();
+    }
+}
