@@ -168,9 +168,12 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [One stalled disk blocked queries and changes](stalled-disk-blocks-cluster.md)
 - [One worker's damaged files failed queries](damaged-disk-fails-queries.md)
 - [Outdated images filled the workers' disks](outdated-images-filled-disk.md)
+- [Outside UTC, pgjdbc and PostgreSQL disagree about times without a zone](columns-without-a-zone.md)
 - [Overload alone failed queries that waited for an image](suspected-builder-failed-queries.md)
 - [Overwriting a source file during its import crashed the node](overwritten-source-crashed-node.md)
+- [pgjdbc's offsets applied in sessions that were in UTC](client-zone-of-session.md)
 - [Planning one statement exhausted the heap](planning-exhausted-heap.md)
+- [PostgreSQL clients that read a wide row slowly were reset](postgres-slow-readers-evicted.md)
 - [PostgreSQL clients that read wide rows were reset](postgres-wide-rows-reset-readers.md)
 - [Prepared statements and Flight uploads exhausted the heap](client-heap.md)
 - [Queries failed with `LOOKUP_FAILED` after the store had recovered](lookups-failed-after-recovery.md)
