@@ -33,6 +33,11 @@ final class CatalogChange implements AutoCloseable {
         client = connection;
     }
 
+    /** Like {@link #setClient}, with the client of {@code parent}. */
+    void inheritClient(CatalogChange parent) {
+        client = parent.client;
+    }
+
     /** Returns tables that include every change that was confirmed before this call, and every conflicting one. */
     TableSet readLatestTables() {
         return pins.getCurrent();

@@ -46,6 +46,11 @@ final class PlacementWriter {
     /** Is given the files in table order. */
     private interface Placement {
         List<String> selectWorkers(Manifest.Entry entry);
+
+        /** Returns whether all workers of {@code entry} must have their copies even if the file does not move. */
+        default boolean requiresAllCopies(Manifest.Entry entry) {
+            return false;
+        }
     }
 
     private record Copy(long fileId, List<Connection> targets) {}
@@ -210,7 +215,7 @@ final class PlacementWriter {
             throw createRefusal(workerId, "no other worker is connected");
         }
         Rebalancer rebalancer = new Rebalancer(ring);
-        return entry -> {
+        Placement moves = entry -> {
             List<String> assignedIds = entry.workerIds();
             List<String> holders = holdings.getHolders(entry.fileId());
             boolean mayBeSubstitute = !isDrained
@@ -230,6 +235,19 @@ final class PlacementWriter {
                                 .formatted(entry.name(), assignedIds.size(), eligibleIds));
             }
             return rebalancer.replaceWorkers(assignedIds);
+        };
+        return new Placement() {
+            @Override
+            public List<String> selectWorkers(Manifest.Entry entry) {
+                return moves.selectWorkers(entry);
+            }
+
+            /** The assigned workers of a substitute's file may be connected with empty or full disks. */
+            @Override
+            public boolean requiresAllCopies(Manifest.Entry entry) {
+                List<String> holders = holdings.getHolders(entry.fileId());
+                return holders.contains(workerId) && !holders.containsAll(entry.workerIds());
+            }
         };
     }
 
@@ -253,15 +271,23 @@ final class PlacementWriter {
             Function<CopySets, Placement> createPlacement)
             throws IOException {
         Set<Copy> completedCopies = new HashSet<>();
+        // Each append may add files to move, so a table whose parts are committed is left out. The client repeats a
+        // drain
+        // until its worker has no files.
+        Set<String> movedTableNames = new HashSet<>();
         while (true) {
             TableSet base = change.readLatestTables();
             Set<String> drainedIds = updateDrainedIds.apply(base.getState().drainedWorkerIds());
+            List<Manifest> remainingTables = base.listManifests().stream()
+                    .filter(manifest ->
+                            !movedTableNames.contains(manifest.schema().name()))
+                    .toList();
             Collection<Manifest> manifests = workerCalls.repeatAfterWorkerLoss(
                     drainedIds,
                     workers -> WorkerCalls.repeatWithoutFailingWorkers(
                             workers,
                             targets -> copyMovedFiles(
-                                    base,
+                                    remainingTables,
                                     createPlacement.apply(Holdings.createRing(targets)),
                                     targets,
                                     completedCopies)));
@@ -270,6 +296,11 @@ final class PlacementWriter {
             if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {
                 return;
             }
+            // A commit of a part assigns no file to a worker that is still drained.
+            if (!drainedIds.containsAll(base.getState().drainedWorkerIds())
+                    && !commitDrainedIds(change, base, drainedIds)) {
+                continue;
+            }
             for (Manifest manifest : manifests) {
                 String name = manifest.schema().name();
                 Optional<TableVersion> latest = change.readLatestTables().findTable(name);
@@ -277,8 +308,17 @@ final class PlacementWriter {
                         && latest.filter(table -> table.getManifest().isModified())
                                 .isPresent()) {
                     commitParts(base.getReadableTable(name), manifest);
+                    movedTableNames.add(name);
                 }
             }
+        }
+    }
+
+    /** Leaves {@code parent} open. Returns false if the drained workers are no longer those of {@code base}. */
+    private boolean commitDrainedIds(CatalogChange parent, TableSet base, Set<String> drainedIds) throws IOException {
+        try (CatalogChange change = beginChange.get()) {
+            change.inheritClient(parent);
+            return change.commitPlacement(base, List.of(), drainedIds);
         }
     }
 
@@ -311,18 +351,20 @@ final class PlacementWriter {
 
     /** Returns the manifests that change. It skips {@code completedCopies}, so that a repetition can finish between two appends. */
     private Collection<Manifest> copyMovedFiles(
-            TableSet tables, Placement placement, List<Worker> workers, Set<Copy> completedCopies) {
+            List<Manifest> tables, Placement placement, List<Worker> workers, Set<Copy> completedCopies) {
         List<Manifest> changedManifests = new ArrayList<>();
         List<Manifest.Entry> copies = new ArrayList<>();
-        for (Manifest manifest : tables.listManifests()) {
-            int previousCopyCount = copies.size();
+        for (Manifest manifest : tables) {
+            boolean hasMovedFile = false;
             List<ManifestPart> parts = new ArrayList<>();
             for (ManifestPart part : manifest.parts()) {
                 List<Manifest.Entry> entries = new ArrayList<>();
                 for (Manifest.Entry entry : part.entries()) {
                     List<String> workerIds = placement.selectWorkers(entry);
                     entries.add(entry.withWorkerIds(workerIds));
-                    if (!workerIds.equals(entry.workerIds())) {
+                    boolean isMoved = !workerIds.equals(entry.workerIds());
+                    hasMovedFile |= isMoved;
+                    if (isMoved || placement.requiresAllCopies(entry)) {
                         copies.add(entry.withWorkerIds(listCopyTargets(entry, workerIds)));
                     }
                 }
@@ -331,7 +373,7 @@ final class PlacementWriter {
                                 ? part
                                 : new ManifestPart(List.copyOf(entries), part.statistics(), null));
             }
-            if (copies.size() > previousCopyCount) {
+            if (hasMovedFile) {
                 changedManifests.add(manifest.withParts(parts));
             }
         }

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients, workers and racks disappear around a table change. */
 class CommitSafetyTest {
@@ -297,25 +299,60 @@ class CommitSafetyTest {
     }
 
     @Test
+    void aSubstituteIsDrainedOnlyWhenTheAssignedWorkersHaveTheirCopies() throws IOException {
+        cluster.setSetting("storage.restore_delay", "0");
+        cluster.startNodes(3);
+        waitForVoterCount(4);
+        addTable("t", writeSource(1, 2));
+        String assignedId = findHolderId();
+        String substituteId = StorageCluster.listWorkerIds(3).stream()
+                .filter(id -> countCopies(id) == 0)
+                .findFirst()
+                .orElseThrow();
+        cluster.stopNode(assignedId);
+        cluster.eraseDisk(assignedId);
+        waitUntil("the substitute has a copy", () -> listHolderIds().contains(substituteId));
+        WorkerChange drain = new WorkerChange(substituteId);
+
+        try (var _ = cluster.startFullWorker(assignedId)) {
+            assertThatThrownBy(() -> cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, drain))
+                    .hasMessageContaining("No space left");
+        }
+
+        cluster.startWorker(assignedId);
+        cluster.waitUntilCaughtUp(assignedId);
+        cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, drain);
+        cluster.stopNode(substituteId);
+        waitUntil("both assigned workers have a copy", () -> listHolderIds().size() == 2);
+    }
+
+    @Test
+    void aDrainEndsAlthoughEachAppendAssignsFilesToItsWorker() {
+        cluster.startNodes(3);
+        Source source = writeSourceFiles(3);
+        addTable("t", source);
+        AtomicInteger appendCount = new AtomicInteger();
+        try (Transport client = TestNodes.startTransport("client")) {
+            appendBeforeEachCommit(client, source, appendCount);
+            client.connect(cluster.getWriterAddress())
+                    .call(WorkerAdministration.DRAIN_WORKER, new WorkerChange("worker-2"), TIMEOUT)
+                    .join();
+        }
+        assertThat(appendCount).hasValueLessThan(10);
+        cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange("worker-2"));
+        cluster.stopNode("worker-2");
+
+        assertThat(cluster.readTable("t")).hasSize(3 * (1 + appendCount.get()));
+    }
+
+    @Test
     void aDrainEndsAlthoughAnAppendPrecedesEachOfItsCommits() {
         cluster.startNodes(3);
         Source source = writeSource(1, 1);
         addTable("t", source);
         AtomicInteger appendCount = new AtomicInteger();
         try (Transport client = TestNodes.startTransport("client")) {
-            client.registerHandler(
-                    ClientProbe.PROBE_CLIENT,
-                    (_, _, _) -> CompletableFuture.supplyAsync(
-                            () -> {
-                                if (appendCount.incrementAndGet() < 10) {
-                                    cluster.call(
-                                            WRITER,
-                                            TableAdministration.APPEND_ROWS,
-                                            new Append("t", source, null, appendCount.toString()));
-                                }
-                                return Response.of(Empty.INSTANCE);
-                            },
-                            Thread::startVirtualThread));
+            appendBeforeEachCommit(client, source, appendCount);
             String holderId = findHolderId();
             client.connect(cluster.getWriterAddress())
                     .call(WorkerAdministration.DRAIN_WORKER, new WorkerChange(holderId), TIMEOUT)
@@ -327,6 +364,57 @@ class CommitSafetyTest {
 
         assertThat(appendCount).hasValueLessThan(10);
         assertThat(cluster.readTable("t")).hasSize(1 + appendCount.get());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAdditionOfAWorkerEndsAlthoughAnAppendPrecedesEachOfItsCommits(boolean wasDrained) {
+        int fileCount = 7;
+        cluster.startNodes(2);
+        Source source = writeSourceFiles(fileCount);
+        addTable("t", source);
+        cluster.startWorker("worker-2");
+        cluster.waitUntilCaughtUp("worker-2");
+        if (wasDrained) {
+            cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange("worker-2"));
+        }
+        AtomicInteger appendCount = new AtomicInteger();
+        try (Transport client = TestNodes.startTransport("client")) {
+            appendBeforeEachCommit(client, source, appendCount);
+            assertThat(client.connect(cluster.getWriterAddress())
+                            .call(WorkerAdministration.ADD_WORKER, new WorkerChange("worker-2"), TIMEOUT)
+                            .join()
+                            .fileCount())
+                    .isGreaterThanOrEqualTo(fileCount / 3);
+        }
+
+        assertThat(appendCount).hasValueLessThan(10);
+        assertThat(cluster.readTable("t")).hasSize(fileCount * (1 + appendCount.get()));
+    }
+
+    /** Appends {@code source} before each of the first nine probes of {@code client} is answered. */
+    private void appendBeforeEachCommit(Transport client, Source source, AtomicInteger appendCount) {
+        client.registerHandler(
+                ClientProbe.PROBE_CLIENT,
+                (_, _, _) -> CompletableFuture.supplyAsync(
+                        () -> {
+                            if (appendCount.incrementAndGet() < 10) {
+                                cluster.call(
+                                        WRITER,
+                                        TableAdministration.APPEND_ROWS,
+                                        new Append("t", source, null, appendCount.toString()));
+                            }
+                            return Response.of(Empty.INSTANCE);
+                        },
+                        Thread::startVirtualThread));
+    }
+
+    private List<String> listHolderIds() {
+        try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
+            Split split = snapshot.listAllSplits(StorageCluster.createScan(snapshot, "t", null))
+                    .getFirst();
+            return cluster.getWriter().getHolders(split.fileId());
+        }
     }
 
     private String findHolderId() {
@@ -368,6 +456,15 @@ class CommitSafetyTest {
         Path directory = root.resolve("source-" + id);
         DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT " + id + " AS id");
         return new Source(directory.toString(), false, replicaCount);
+    }
+
+    /** Returns a source with one replica, whose {@code fileCount} files have one row each. */
+    private Source writeSourceFiles(int fileCount) {
+        Source source = writeSource(1, 1);
+        for (int index = 1; index < fileCount; index++) {
+            DuckDb.writeParquet(Path.of(source.directory(), index + ".parquet"), "SELECT 1 AS id");
+        }
+        return source;
     }
 
     private void addTable(String name, Source source) {
