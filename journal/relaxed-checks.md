@@ -12,6 +12,7 @@ changes restored or confirmed each, and then compared every test that has change
 | `CatalogSimulationTest`, `DifferentialTest`, `ManifestRevisionTest` | Again 40 seeds, 100 queries, and 3 tries of 12 steps |
 | The pinned scan seeds of `TestTable` (`c0b7fe8`) | They stay. No failure depended on the seed: 8 test classes ran with 7 other seeds, and 3 of them with 20 more |
 | The doubled bound of `AttemptRaceTest` | It stays: a backup that commits returns half its token, so the same budget buys exactly twice as many. `HedgePolicyTest` has the old bound for backups that do not commit |
+| The distance of a substitute in `ShardImportTest` (`a01eb0f`) | The product was right: a substitute is a neighbor of the remaining holder, so the bound of 3 from the lost worker held only for some file ids. So did its successor, which ignored that the ring closes. The test now expects one exact worker for each file |
 
 `HistoryCheckerTest` has three new cases that the earlier checker fails. With the strict checker, the unchanged `FaultsCommandIT`
 passed 7 of 7 runs on three shared cores.

@@ -5,6 +5,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.columnar.Hashing;
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Source;
 import dev.zaffre.storage.TableAdministration.TableChange;
@@ -12,6 +13,8 @@ import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -83,13 +86,10 @@ class ShardImportTest {
                 "every file has two holders",
                 () -> listSplits().stream()
                         .allMatch(split -> getHolderIndexes(split).size() == 2));
-        assertThat(splits)
-                .extracting(this::getHolderIndexes)
-                .zipSatisfy(
-                        List.of(8, 12, 9, 11),
-                        (indexes, remainingIndex) -> assertThat(indexes)
-                                .contains(remainingIndex)
-                                .allMatch(index -> index != 10 && Math.abs(index - remainingIndex) <= 2));
+        assertRestoredCopy(splits.get(0), 8, List.of(6, 7, 9, 11));
+        assertRestoredCopy(splits.get(1), 12, List.of(9, 11, 13, 14));
+        assertRestoredCopy(splits.get(2), 9, List.of(7, 8, 11, 12));
+        assertRestoredCopy(splits.get(3), 11, List.of(8, 9, 12, 13));
         assertThat(readIds()).hasSize(FILE_COUNT);
     }
 
@@ -121,6 +121,15 @@ class ShardImportTest {
         cluster.changeTable(WRITER, IMPORT);
 
         assertThat(listSplits()).hasSize(FILE_COUNT + 4);
+    }
+
+    /** The substitute is the one of the remaining holder's {@code neighborIndexes} that has the lowest rendezvous hash. */
+    private void assertRestoredCopy(Split split, int remainingIndex, List<Integer> neighborIndexes) {
+        int substituteIndex = Collections.min(
+                neighborIndexes,
+                Comparator.comparingLong(index ->
+                        Hashing.combine(split.fileId(), WORKER_IDS.get(index).hashCode())));
+        assertThat(getHolderIndexes(split)).containsExactlyInAnyOrder(remainingIndex, substituteIndex);
     }
 
     private Path getShardDirectory(int workerIndex) {
