@@ -12,6 +12,10 @@ format as before. If the other history started most of this group's voters while
 disks, and is a copy. The coordinator then continues, and the worker joins at the next change. All 50 statements now succeed.
 
 **Limits.** A cluster that started after the copy, or whose copy ran an earlier release, has no such evidence and still answers `BUSY`.
+That cannot be fixed safely. Take disks A, copy them, run and change the copy, and then start A. Now take disks A, back them up, run and
+change A, and then start the backup. The started disks, the added voter and all start times are the same in both, but in the second the
+voter has confirmed commits, and serving without them gives old rows. `CatalogRecoveryTest.anAddedVoterOfAnEarlierCopyDoesNotInterruptStatements`
+is the first case and is expected to fail; `anEarlierGroupRefusesStatementsBesideALaterVoterUntilItsCatalogsAreDeleted` is the second.
 
 **Cost.** An incarnation has 22 random bits for each millisecond. On old disks, a coordinator would miss a later voter if its clock and
 those of most voters were set back to before the previous start.

@@ -286,6 +286,25 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    @ExpectedToFail("These are also the disks and start times of an earlier group beside a later voter")
+    void anAddedVoterOfAnEarlierCopyDoesNotInterruptStatements() {
+        Machine added = workers.getLast();
+        added.isDrained = true;
+        added.kill();
+        history.runFor(TIMEOUT);
+        SimulatedCluster copy = startCopy(true);
+        history.runFor(TIMEOUT.multipliedBy(3));
+        cluster.listMachines().subList(0, 4).forEach(machine -> machine.restart(machine.disk));
+        history.runFor(TIMEOUT);
+        CatalogVersion expected = first.readVersion().orElseThrow();
+
+        added.restart(copy.getMachine(added.id).disk);
+        history.runFor(TIMEOUT);
+
+        assertThat(first.readVersion()).as(first.getClient().describeVoters()).contains(expected);
+    }
+
+    @Test
     @ExpectedToFail("These are also the disks of a cluster in which all nodes but one were restored from a backup")
     void aStoppedUnchangedClusterDoesNotContinueFromOneDiskOfAChangedCopy() {
         String expected = first.readVersion().orElseThrow().value();

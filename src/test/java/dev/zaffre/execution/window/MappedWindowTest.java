@@ -1,6 +1,7 @@
 package dev.zaffre.execution.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Hashing;
@@ -23,9 +24,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of a file's mapping has the effect of a reclaimed page that the disk reads back wrong. */
 class MappedWindowTest {
@@ -75,6 +78,23 @@ class MappedWindowTest {
             }
         }
         assertThat(failureCount).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail("A read and the verifications before and after it are separate accesses to the page")
+    void aPageThatIsWrongOnlyDuringItsReadIsDetected() {
+        try (OperatorHarness harness = SpillHarness.createStarvedHarness(BATCH_SIZE, directory);
+                SpillableMemory memory = new SpillableMemory(new OperatorContext(harness.getFragment()))) {
+            Buffer file = memory.allocate(16L * SpillableMemory.MIN_FILE_SIZE);
+            assertThat(memory.hasFiles()).isTrue();
+            memory.beginRead(file.address(), Long.BYTES);
+            file.setLong(0, 1);
+            long value = file.getLong(0);
+            file.setLong(0, 0);
+
+            assertThatThrownBy(memory::endReads, "the value %d was read instead of 0", value)
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPT);
+        }
     }
 
     /** Closes {@code harness}. {@code damageFiles} gets the addresses of the files after the first output. */
