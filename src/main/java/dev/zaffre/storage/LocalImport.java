@@ -235,7 +235,7 @@ public final class LocalImport {
     /** Adds a warning unless {@code source} is what the last import read. */
     private void reportIgnoredSource(String name, Path source, CatalogState previous) {
         Import last = previous.imports().get(name);
-        String reason = "Importing " + source + " would undo a table command";
+        String reason = "Importing " + source + " could undo a table command or an upgrade's conversion";
         try {
             if (last != null
                     && last.sourceFingerprint()

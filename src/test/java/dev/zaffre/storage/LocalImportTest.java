@@ -63,7 +63,7 @@ class LocalImportTest {
         assertThat(listTableNames()).containsExactly("added", "recreated", "replaced", "untouched");
         List.of("added", "recreated", "replaced").forEach(this::assertHasStoredRow);
         assertThat(cluster.readTable("untouched")).containsExactly(List.of(1L), List.of(3L));
-        assertThat(warnings).hasSize(4).allMatch(warning -> warning.contains("would undo a table command"));
+        assertThat(warnings).hasSize(4).allMatch(warning -> warning.contains("could undo a table command"));
     }
 
     @Test
