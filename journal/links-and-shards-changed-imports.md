@@ -12,7 +12,7 @@
 A test of these fixes found two more. A plain directory below the link, as in `latest/out/a.parquet`, still hid its value, so each link's own
 target now counts. And an append that was confirmed under the earlier names was stored again when repeated, so a repeat now checks those names too.
 
-Two independent links to one file outside the source still count twice: that is how people enlarge a dataset.
+Two independent links to one file outside the source [were fixed later](two-links-stored-rows-twice.md).
 
 **Cost.** The manifest's header has one more field; it is empty when an earlier release wrote it.
 

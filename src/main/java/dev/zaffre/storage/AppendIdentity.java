@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Recognizes the repeats of one append. Its rows have the tag {@code REQUEST:CONTENT:FILE} in {@link Manifest.Entry#requestIds}.
  * REQUEST is a hash of the explicit request id; without one, it is the content id and CONTENT is empty. FILE identifies the
  * source file of an import on the workers, because the set of those files changes with the set of workers. The tags of the
- * previous release are only REQUEST.
+ * release 72eaf68 are only REQUEST, so where that does not decide, a sample of the rows is compared with the stored ones.
  */
 final class AppendIdentity {
     private static final String SEPARATOR = Manifest.REQUEST_ID_SEPARATOR;
@@ -36,13 +37,15 @@ final class AppendIdentity {
     private final Append request;
     private final @Nullable String explicitId;
     private final Supplier<FileImport> files;
+    private final RowSearch rowSearch;
 
     /** A hash of the files and the predicate for each of {@link FileImport#listSourceFileIds}. */
     private final Supplier<List<String>> contentIds;
 
-    AppendIdentity(Append request, Supplier<FileImport> files) {
+    AppendIdentity(Append request, Supplier<FileImport> files, RowSearch rowSearch) {
         this.request = request;
         this.files = files;
+        this.rowSearch = rowSearch;
         explicitId = request.requestId() == null ? null : ContentHash.compute("id " + request.requestId());
         contentIds = Suppliers.memoize(() -> files.get().listSourceFileIds().stream()
                 .map(ids -> ContentHash.compute(
@@ -52,12 +55,33 @@ final class AppendIdentity {
 
     /** Returns whether {@code table} has rows that the previous release appended. */
     static boolean hasLegacyAppends(ManifestIndex table) {
-        return table.streamRequestIds("").anyMatch(tag -> !tag.contains(SEPARATOR));
+        return table.streamRequestIds("").anyMatch(AppendIdentity::isLegacyTag);
     }
 
     /** Returns whether {@code table} has this append. Throws INVALID_REQUEST if it is neither a repeat nor a new request. */
     boolean isRepeat(ManifestIndex table) {
         return explicitId != null ? isNamedRepeat(table, explicitId) : hasSameFiles(table);
+    }
+
+    /**
+     * Throws INVALID_REQUEST if this request, which is not an exact repeat, may be an append of 72eaf68 without the files of a
+     * drained worker. With a predicate, a row that the table lacks makes it a correction.
+     */
+    void refusePartialLegacyRepeat(ManifestIndex table) {
+        if (explicitId != null || !request.source().onWorkers()) {
+            return;
+        }
+        List<RowSample> samples = files.get().sampleRows();
+        Set<Long> matches = rowSearch.findRows(table.getManifest(), AppendIdentity::isLegacyTag, samples);
+        if (!matches.isEmpty()
+                && (request.predicate() == null
+                        || samples.stream().allMatch(sample -> matches.containsAll(sample.rowHashes())))) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    ("Rows of %s were already appended to %s by an earlier release, perhaps with those of a worker that is now"
+                                    + " drained; no table was changed. If this is not a repeat, name a new --request-id")
+                            .formatted(request.source().directory(), request.tableName()));
+        }
     }
 
     /** Adds {@code stored}, the result of {@link FileImport#storeFiles}, to {@code revision} as the rows of this append. */
@@ -88,17 +112,36 @@ final class AppendIdentity {
         }
         String contentId = tag.map(text -> getField(text, CONTENT_FIELD))
                 .orElseGet(() -> earlier.orElseThrow().contentId());
-        if (!contentId.isEmpty() && !mayHaveContent(table, contentId)) {
+        if (!contentId.isEmpty() && !matchesUnlessAbsent(() -> hasContent(table, contentId))) {
             throw createReuseError("it had other files or another predicate");
+        }
+        if (contentId.isEmpty() && !matchesUnlessAbsent(() -> hasSampledRow(table, requestId))) {
+            throw createReuseError("it had other files, or nearly all of its rows were deleted");
         }
         return true;
     }
 
+    private static boolean isLegacyTag(String tag) {
+        return !tag.contains(SEPARATOR);
+    }
+
+    private boolean hasContent(ManifestIndex table, String contentId) {
+        return contentIds.get().contains(contentId)
+                || EnumSet.of(Overlap.ALL, Overlap.DELETED).contains(computeOverlap(table));
+    }
+
+    private boolean hasSampledRow(ManifestIndex table, String legacyTag) {
+        List<RowSample> samples = files.get().sampleRows();
+        return samples.isEmpty()
+                || !rowSearch
+                        .findRows(table.getManifest(), legacyTag::equals, samples)
+                        .isEmpty();
+    }
+
     /** A repeat with an explicit id succeeds after its files were removed. */
-    private boolean mayHaveContent(ManifestIndex table, String contentId) {
+    private static boolean matchesUnlessAbsent(BooleanSupplier compareSource) {
         try {
-            return contentIds.get().contains(contentId)
-                    || EnumSet.of(Overlap.ALL, Overlap.DELETED).contains(computeOverlap(table));
+            return compareSource.getAsBoolean();
         } catch (ZaffreException e) {
             if (SourceDirectory.isAbsentSourceError(e)) {
                 return true;

@@ -47,6 +47,11 @@ final class CoordinatorImport implements FileImport {
     }
 
     @Override
+    public List<RowSample> sampleRows() {
+        return source.sampleRows();
+    }
+
+    @Override
     public Manifest storeFiles(long tableSplitCount) throws IOException {
         try (StagingDirectory staging = directory.createStagingDirectory()) {
             SourceTable converted = source.convert(staging);

@@ -17,6 +17,9 @@ interface FileImport {
      */
     List<Set<Long>> listSourceFileIds();
 
+    /** See {@link SourceTable#sampleRows}. */
+    List<RowSample> sampleRows();
+
     /** Returns the manifest of the files once every replica is durable. The table has {@code tableSplitCount} splits so far. */
     Manifest storeFiles(long tableSplitCount) throws IOException;
 }

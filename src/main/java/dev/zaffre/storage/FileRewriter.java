@@ -42,7 +42,7 @@ final class FileRewriter {
             new RequestType<>("storage.rewrite_files", Rewrite.class, Outputs.class);
 
     /** In a file with rows of several appends, the index of each row's append in {@link Manifest.Entry#requestIds}. */
-    private static final Column REQUEST_COLUMN = new Column("\0request", Type.INTEGER);
+    static final Column REQUEST_COLUMN = new Column("\0request", Type.INTEGER);
 
     /** Smaller splits are joined with those that follow. */
     private static final int MIN_SPLIT_ROW_COUNT = SegmentWriter.MAX_SPLIT_ROW_COUNT / 4;
@@ -208,7 +208,7 @@ final class FileRewriter {
     }
 
     /** A file without the {@link #REQUEST_COLUMN} has rows of one append, so the column reads as 0. */
-    private static Batch readSplit(LocalFile file, int splitIndex, List<Column> columns, MemoryContext memory) {
+    static Batch readSplit(LocalFile file, int splitIndex, List<Column> columns, MemoryContext memory) {
         try {
             Batch batch = file.read(
                     source -> new FileColumns(file.getIndex(), source).readSplit(splitIndex, columns, memory));

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,32 @@ final class PartitionPaths {
                 String name = prefix + alias.relativeName();
                 names.put(alias.path(), alias.isDirect() ? name : getTargetPrefix(alias, name, followsEachLink) + name);
             }
+        }
+        return names;
+    }
+
+    /**
+     * Returns {@code namesByPath} with one path for each file and set of partition values: the first of those whose values no other
+     * path to that file extends.
+     */
+    static Map<Path, String> removeDuplicateLinks(Map<Path, String> namesByPath) {
+        Map<Path, String> names = new LinkedHashMap<>(namesByPath);
+        for (List<Path> paths : namesByPath.keySet().stream()
+                .collect(Collectors.groupingBy(PartitionPaths::getRealPath))
+                .values()) {
+            Map<Map<String, ?>, Path> firstPathsByValues = new HashMap<>();
+            for (Path path : paths) {
+                if (firstPathsByValues.putIfAbsent(Partitions.parseValues("/" + namesByPath.get(path)), path) != null) {
+                    names.remove(path);
+                }
+            }
+            firstPathsByValues.forEach((values, path) -> {
+                if (firstPathsByValues.keySet().stream()
+                        .anyMatch(other ->
+                                other.size() > values.size() && other.entrySet().containsAll(values.entrySet()))) {
+                    names.remove(path);
+                }
+            });
         }
         return names;
     }

@@ -24,11 +24,13 @@ final class RowWriter {
 
     private final FileImporter importer;
     private final RewriteCalls rewriteCalls;
+    private final RowSearch rowSearch;
     private final RevisionCommitter committer;
 
-    RowWriter(FileImporter importer, RewriteCalls rewriteCalls, RevisionCommitter committer) {
+    RowWriter(FileImporter importer, RewriteCalls rewriteCalls, RowSearch rowSearch, RevisionCommitter committer) {
         this.importer = importer;
         this.rewriteCalls = rewriteCalls;
+        this.rowSearch = rowSearch;
         this.committer = committer;
     }
 
@@ -50,10 +52,13 @@ final class RowWriter {
                 Suppliers.memoize(() -> importer.openAppend(table.getIndex(), request.source(), tables.getState()));
         RowRemoval removal = new RowRemoval(rewriteCalls, request.predicate());
         removal.planPredicate(tables, table);
-        AppendIdentity identity = new AppendIdentity(request, files);
+        AppendIdentity identity = new AppendIdentity(request, files, rowSearch);
         if (identity.isRepeat(table.getIndex())) {
             change.confirmLatestTables();
             return REPEAT;
+        }
+        if (!tables.getState().drainedWorkerIds().isEmpty()) {
+            identity.refusePartialLegacyRepeat(table.getIndex());
         }
         Manifest stored = files.get().storeFiles(table.getAllSplits().size());
         requireCommonColumn(table.getManifest().schema(), stored);

@@ -41,8 +41,13 @@ final class ShardImport implements FileImport {
      * The files that one worker has stored, without a sample, and the ids of the Parquet files that they were made of.
      *
      * @param earlierFileIds see {@link SourceTable#getEarlierFileIds}
+     * @param rowSamples see {@link SourceTable#sampleRows}
      */
-    record Shard(Manifest manifest, Set<Long> sourceFileIds, Map<String, Set<Long>> earlierFileIds) {}
+    record Shard(
+            Manifest manifest,
+            Set<Long> sourceFileIds,
+            Map<String, Set<Long>> earlierFileIds,
+            List<RowSample> rowSamples) {}
 
     private final Holdings holdings;
     private final WorkerCalls workerCalls;
@@ -73,7 +78,11 @@ final class ShardImport implements FileImport {
                             .flatMap(shard -> shard.earlierFileIds().entrySet().stream())
                             .collect(Collectors.groupingBy(
                                     Map.Entry::getKey,
-                                    Collectors.flatMapping(ids -> ids.getValue().stream(), Collectors.toSet()))));
+                                    Collectors.flatMapping(ids -> ids.getValue().stream(), Collectors.toSet()))),
+                    shards.stream()
+                            .flatMap(shard -> shard.rowSamples().stream())
+                            .distinct()
+                            .toList());
         });
     }
 
@@ -86,7 +95,10 @@ final class ShardImport implements FileImport {
             requireEntriesWithinLimit(converted, request.directory());
             // The coordinator requests the sample when it knows the size of the table.
             Shard shard = new Shard(
-                    converted.createManifest(Integer.MAX_VALUE), source.getFileIds(), source.getEarlierFileIds());
+                    converted.createManifest(Integer.MAX_VALUE),
+                    source.getFileIds(),
+                    source.getEarlierFileIds(),
+                    source.sampleRows());
             for (SourceFile file : converted.getFiles()) {
                 files.writeCopy(file.index(), file::writeContent);
                 Files.delete(file.path());
@@ -123,6 +135,11 @@ final class ShardImport implements FileImport {
     public List<Set<Long>> listSourceFileIds() {
         return Stream.concat(Stream.of(merged.sourceFileIds()), merged.earlierFileIds().values().stream())
                 .toList();
+    }
+
+    @Override
+    public List<RowSample> sampleRows() {
+        return merged.rowSamples();
     }
 
     /** Returns the converted files. In an append, the request id of each identifies its Parquet file. */

@@ -44,6 +44,8 @@ public final class SourceTable {
     /** A much larger file is stored as several, so that all cores convert it and several workers scan it. */
     private static final long SLICE_ROW_COUNT = 1 << 20;
 
+    private static final int MAX_SAMPLED_SPLIT_COUNT = 16;
+
     private record SourceSplit(SourceFile file, int indexInFile, int rowCount) {}
 
     private final String name;
@@ -89,7 +91,8 @@ public final class SourceTable {
         if (paths.isEmpty()) {
             throw SourceDirectory.createEmptySourceError(directory);
         }
-        Map<Path, String> relativeNames = PartitionPaths.nameFiles(directory, paths);
+        Map<Path, String> namesWithDuplicates = PartitionPaths.nameFiles(directory, paths);
+        Map<Path, String> relativeNames = PartitionPaths.removeDuplicateLinks(namesWithDuplicates);
         BiFunction<Map<Path, String>, List<String>, Map<Path, String>> nameFiles =
                 (namesByPath, outerPartitions) -> Maps.transformValues(
                         namesByPath,
@@ -99,9 +102,12 @@ public final class SourceTable {
                 .map(file -> SourceFile.open(file.getKey(), file.getValue()))
                 .toList();
         Map<String, Map<Path, String>> earlierNames = new HashMap<>();
-        options.earlierOuterPartitions()
-                .forEach(outer -> earlierNames.put(outer.toString(), nameFiles.apply(relativeNames, outer)));
+        for (List<String> outer : options.earlierOuterPartitions()) {
+            earlierNames.put(outer.toString(), nameFiles.apply(relativeNames, outer));
+            earlierNames.put(outer + " with duplicate links", nameFiles.apply(namesWithDuplicates, outer));
+        }
         if (options.isAppend()) {
+            earlierNames.put("duplicate links", nameFiles.apply(namesWithDuplicates, options.outerPartitions()));
             earlierNames.put(
                     "final targets",
                     nameFiles.apply(PartitionPaths.nameFiles(directory, paths, false), options.outerPartitions()));
@@ -213,6 +219,23 @@ public final class SourceTable {
     /** Returns the file ids under each naming that an earlier attempt of this append may have used. All workers have the same keys. */
     Map<String, Set<Long>> getEarlierFileIds() {
         return earlierFileIds;
+    }
+
+    /** Returns samples of evenly spaced splits if the table has appends of the release 72eaf68, and otherwise none. */
+    List<RowSample> sampleRows() {
+        if (options.legacyPrefixes().isEmpty()) {
+            return List.of();
+        }
+        List<Column> columns = options.knownColumns().stream()
+                .filter(column -> SchemaMerger.findName(typesByName.keySet(), column.name())
+                        .map(typesByName::get)
+                        .filter(type -> SchemaMerger.isReadableAs(type, column.type()))
+                        .isPresent())
+                .toList();
+        return RowSample.selectIndexes(splits.size(), MAX_SAMPLED_SPLIT_COUNT)
+                .mapToObj(splits::get)
+                .map(split -> RowSample.readSplit(split.file(), split.indexInFile(), columns))
+                .toList();
     }
 
     Set<Long> getFileIds() {

@@ -30,7 +30,7 @@ final class TableChanges {
         RewriteCalls rewriteCalls = new RewriteCalls(holdings, workerCalls);
         RevisionCommitter committer = new RevisionCommitter(workerCalls);
         tables = new TableWriter(importer, workerCalls);
-        rows = new RowWriter(importer, rewriteCalls, committer);
+        rows = new RowWriter(importer, rewriteCalls, new RowSearch(holdings, workerCalls), committer);
         maintenance = new TableMaintenance(pins, holdings, rewriteCalls, committer, beginChange);
         placement = new PlacementWriter(pins, holdings, workerCalls, committer, beginChange);
     }

@@ -157,6 +157,7 @@ public final class WorkerStorage implements AutoCloseable {
             return shard;
         });
         handlers.register(FileRewriter.REWRITE_FILES, (_, request) -> rewriter.rewriteFiles(request));
+        handlers.register(RowSearch.FIND_ROWS, (_, request) -> RowSearch.scanFiles(request, reconciler.getFiles()));
         handlers.register(StorageMessages.SAMPLE_SPLITS, (_, request) -> sampleSplits(request));
     }
 

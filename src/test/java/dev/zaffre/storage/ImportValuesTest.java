@@ -100,6 +100,43 @@ class ImportValuesTest {
         assertThat(readRows()).hasToString("[[1]]");
     }
 
+    /** Both links lead out of the source. Only different partition values make them different rows. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        a.parquet | day=3/out/a.parquet | b.parquet | day=3/out/a.parquet | [[1]]
+        latest    | day=3               | monday    | day=3               | [[1, 3]]
+        latest    | day=3/out           | monday    | day=3               | [[1, 3]]
+        day=03    | day=3/out           | latest    | day=3/out           | [[1, 3]]
+        day=1     | day=3/out           | day=2     | day=3/out           | [[1, 1], [1, 2]]
+        """)
+    void twoLinksToOneFileCountOnceForEachPartition(
+            String firstLink, String firstTarget, String secondLink, String secondTarget, String expectedRows)
+            throws IOException {
+        writeFile("day=3/out/a.parquet", "SELECT 1 AS v");
+        Path source = Files.createDirectory(directory.resolve("export"));
+        Files.createSymbolicLink(source.resolve(firstLink), directory.resolve(firstTarget));
+        Files.createSymbolicLink(source.resolve(secondLink), directory.resolve(secondTarget));
+
+        addTable("export");
+
+        assertThat(readRows()).hasToString(expectedRows);
+    }
+
+    @Test
+    void anAppendOfTwoLinksToOneFileKnowsTheFileIdsOfBoth() throws IOException {
+        writeFile("day=3/out/a.parquet", "SELECT 1 AS v");
+        Path source = Files.createDirectory(directory.resolve("recent"));
+        Files.createSymbolicLink(source.resolve("monday"), Path.of("../day=3"));
+        Files.createSymbolicLink(source.resolve("latest"), Path.of("../day=3"));
+        ImportOptions options = new ImportOptions(List.of(), List.of(), 1, true, List.of(), List.of(), List.of());
+        Path file = directory.resolve("day=3/out/a.parquet");
+
+        assertThat(SourceTable.open("t", source, options).getEarlierFileIds())
+                .containsValue(Set.of(
+                        SourceFile.computeFileId(file, "t/day=3/monday/out/a.parquet"),
+                        SourceFile.computeFileId(file, "t/day=3/latest/out/a.parquet")));
+    }
+
     @Test
     void aLinkIntoADeltaLakeTableIsRefused() throws IOException {
         writeFile("lake/day=1/a.parquet", "SELECT 1 AS v");

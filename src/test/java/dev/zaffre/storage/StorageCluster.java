@@ -156,7 +156,8 @@ final class StorageCluster implements AutoCloseable {
                                             .withDistinctIds()
                                             .createManifest(0),
                                     Set.of(),
-                                    Map.of()));
+                                    Map.of(),
+                                    List.of()));
         }
         return joinWithoutFiles(transport, Long.MAX_VALUE);
     }
@@ -317,7 +318,8 @@ final class StorageCluster implements AutoCloseable {
     void eraseDisk(String nodeId) throws IOException {
         try (Stream<Path> paths = Files.walk(root.resolve(nodeId))) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
+                // A stopped node's interrupted thread may still delete its garbage.
+                Files.deleteIfExists(path);
             }
         }
     }

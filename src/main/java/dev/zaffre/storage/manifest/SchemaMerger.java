@@ -110,6 +110,12 @@ public final class SchemaMerger {
                 : names.stream().filter(name::equalsIgnoreCase).findFirst();
     }
 
+    /** Returns whether a table column of {@code tableType} can have resulted from a merge with a file's {@code fileType}. */
+    public static boolean isReadableAs(Type fileType, Type tableType) {
+        return tableType.equals(widenTypes(fileType, tableType))
+                || (fileType.isInteger() && tableType.equals(Type.DOUBLE));
+    }
+
     /** Names have equal results exactly if {@link String#equalsIgnoreCase} is true for them. */
     private static String foldName(FileColumn column) {
         int[] codePoints = column.name()

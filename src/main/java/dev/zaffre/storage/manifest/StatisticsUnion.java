@@ -41,14 +41,32 @@ public final class StatisticsUnion {
     public static ChunkStatistics compute(Type columnType, List<ChunkStatistics> splits) {
         List<ChunkStatistics> splitsWithValues =
                 splits.stream().filter(ChunkStatistics::mayHaveValues).toList();
-        Type boundType = ChunkStatistics.getBoundType(columnType);
-        Comparator<String> order = Comparator.comparing(
-                text -> requireNonNull(new Literal(boundType, text).getValue()), ValueOrder::compare);
+        Comparator<String> order = createBoundOrder(columnType);
         return new ChunkStatistics(
                 findFirstBound(splitsWithValues, ChunkStatistics::minimum, order),
                 findFirstBound(splitsWithValues, ChunkStatistics::maximum, order.reversed()),
                 splits.stream().anyMatch(ChunkStatistics::mayHaveNulls),
                 !splitsWithValues.isEmpty());
+    }
+
+    /** Returns whether neither split has a NULL, and all values of one are below those of the other. */
+    public static boolean areDisjoint(Type columnType, ChunkStatistics left, ChunkStatistics right) {
+        return !left.mayHaveNulls()
+                && !right.mayHaveNulls()
+                && (isBelow(columnType, left.maximum(), right.minimum())
+                        || isBelow(columnType, right.maximum(), left.minimum()));
+    }
+
+    private static boolean isBelow(Type columnType, @Nullable String maximum, @Nullable String minimum) {
+        return maximum != null
+                && minimum != null
+                && createBoundOrder(columnType).compare(maximum, minimum) < 0;
+    }
+
+    private static Comparator<String> createBoundOrder(Type columnType) {
+        Type boundType = ChunkStatistics.getBoundType(columnType);
+        return Comparator.comparing(
+                text -> requireNonNull(new Literal(boundType, text).getValue()), ValueOrder::compare);
     }
 
     private static @Nullable String findFirstBound(

@@ -1,0 +1,80 @@
+package dev.zaffre.storage;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.storage.conversion.ColumnStatistics;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.manifest.SchemaMerger;
+import dev.zaffre.storage.manifest.StatisticsUnion;
+import dev.zaffre.storage.parquet.ChunkStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Evenly spaced rows of one split of a source file, by which a table's copy of that split is recognized.
+ *
+ * @param hashedColumns the table's columns that the file stores; releases differ in the partition columns that they add
+ * @param rowHashes the hash of {@code hashedColumns} for each sampled row
+ * @param statistics of the split, also for its partition columns
+ */
+record RowSample(List<Column> hashedColumns, Set<Long> rowHashes, Map<String, ChunkStatistics> statistics) {
+    private static final int MAX_ROW_COUNT = 64;
+
+    /** Samples a split of {@code file}. Each of {@code columns} has the type that it has in the table. */
+    static RowSample readSplit(SourceFile file, int splitIndex, List<Column> columns) {
+        int rowCount = file.index().getRowCount(splitIndex);
+        BiFunction<Column, MemoryContext, Vector> readColumn = (column, memory) ->
+                file.readSplit(splitIndex, List.of(column), memory).getFirst();
+        Map<String, ChunkStatistics> statistics = new HashMap<>();
+        for (Column column : columns) {
+            try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+                statistics.put(column.name(), ColumnStatistics.compute(readColumn.apply(column, memory), rowCount));
+            }
+        }
+        List<Column> hashedColumns = columns.stream()
+                .filter(column ->
+                        SchemaMerger.findName(file.columnNames(), column.name()).isPresent())
+                .toList();
+        long[] hashes = hashRows(hashedColumns, rowCount, readColumn);
+        return new RowSample(
+                hashedColumns,
+                selectIndexes(rowCount, MAX_ROW_COUNT)
+                        .mapToObj(row -> hashes[row])
+                        .collect(Collectors.toSet()),
+                statistics);
+    }
+
+    /** Returns at most {@code limit} evenly spaced indexes below {@code size}. */
+    static IntStream selectIndexes(int size, int limit) {
+        int count = Math.min(size, limit);
+        return IntStream.range(0, count).map(index -> (int) ((long) index * size / count));
+    }
+
+    /** Returns the hash of each row. Only one column is in memory at a time. */
+    static long[] hashRows(List<Column> columns, int rowCount, BiFunction<Column, MemoryContext, Vector> readColumn) {
+        long[] hashes = new long[rowCount];
+        for (Column column : columns) {
+            try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+                Hashing.combineColumn(readColumn.apply(column, memory), rowCount, hashes);
+            }
+        }
+        return hashes;
+    }
+
+    /** Returns false if the statistics of {@code entry}, a file of a table with {@code columns}, exclude every sampled row. */
+    boolean mayOccurIn(Manifest.Entry entry, List<Column> columns) {
+        return columns.stream()
+                .noneMatch(column -> StatisticsUnion.areDisjoint(
+                        column.type(),
+                        statistics.getOrDefault(column.name(), ChunkStatistics.UNKNOWN),
+                        entry.statistics().getOrDefault(column.name(), ChunkStatistics.ALL_NULL)));
+    }
+}

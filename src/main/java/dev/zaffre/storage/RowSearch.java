@@ -1,0 +1,128 @@
+package dev.zaffre.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.storage.manifest.Manifest;
+import dev.zaffre.storage.replica.FileStore;
+import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.Holdings.Worker;
+import dev.zaffre.storage.replica.LocalFile;
+import dev.zaffre.transport.RequestType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Has the workers look for the rows of {@link RowSample}s among the appended rows of a table. Its methods block. Thread-safe. */
+final class RowSearch {
+    /** To a worker that holds the files: return the hashes that occur in them. */
+    static final RequestType<Request, Matches> FIND_ROWS =
+            new RequestType<>("storage.find_rows", Request.class, Matches.class);
+
+    /** The rows of a file whose append has one of {@code requestIndexes} in {@link Manifest.Entry#requestIds}. */
+    record FileRows(long fileId, Set<Integer> requestIndexes) {}
+
+    record Request(List<FileRows> files, List<Column> hashedColumns, Set<Long> rowHashes) {}
+
+    record Matches(Set<Long> rowHashes) {}
+
+    private final Holdings holdings;
+    private final WorkerCalls workerCalls;
+
+    RowSearch(Holdings holdings, WorkerCalls workerCalls) {
+        this.holdings = holdings;
+        this.workerCalls = workerCalls;
+    }
+
+    /** Handles {@link #FIND_ROWS} on a worker. */
+    static Matches scanFiles(Request request, FileStore files) {
+        Set<Long> matches = new HashSet<>();
+        for (FileRows rows : request.files()) {
+            LocalFile file = files.getFile(rows.fileId());
+            for (int splitIndex = 0; splitIndex < file.getIndex().getSplitCount(); splitIndex++) {
+                scanSplit(request, file, splitIndex, rows.requestIndexes(), matches);
+            }
+        }
+        return new Matches(matches);
+    }
+
+    /** Returns the row hashes of {@code samples} that occur in the appends of {@code table} whose tag satisfies {@code isSearched}. */
+    Set<Long> findRows(Manifest table, Predicate<String> isSearched, List<RowSample> samples) {
+        List<Column> columns = Manifest.listStoredColumns(table.schema().columns());
+        Set<Long> matches = new HashSet<>();
+        samples.stream()
+                .collect(Collectors.groupingBy(RowSample::hashedColumns))
+                .forEach((hashedColumns, group) -> {
+                    List<Manifest.Entry> candidates = table.entries().stream()
+                            .filter(entry -> entry.requestIds().stream().anyMatch(isSearched))
+                            .filter(entry -> group.stream().anyMatch(sample -> sample.mayOccurIn(entry, columns)))
+                            .toList();
+                    Set<Long> rowHashes = group.stream()
+                            .flatMap(sample -> sample.rowHashes().stream())
+                            .collect(Collectors.toSet());
+                    workerCalls
+                            .repeatAfterWorkerLoss(Set.of(), _ -> {
+                                Map<Worker, List<FileRows>> filesByHolder = assignHolders(candidates, isSearched);
+                                return workerCalls.callWorkers(
+                                        List.copyOf(filesByHolder.keySet()),
+                                        FIND_ROWS,
+                                        holder -> new Request(
+                                                requireNonNull(filesByHolder.get(holder)), hashedColumns, rowHashes));
+                            })
+                            .forEach(response -> matches.addAll(response.rowHashes()));
+                });
+        return matches;
+    }
+
+    private Map<Worker, List<FileRows>> assignHolders(List<Manifest.Entry> entries, Predicate<String> isSearched) {
+        Set<String> unresponsiveIds = holdings.listUnresponsiveWorkerIds();
+        Map<Worker, List<FileRows>> filesByHolder = new TreeMap<>(Comparator.comparing(Worker::id));
+        for (Manifest.Entry entry : entries) {
+            Worker holder = holdings.listHolders(entry.fileId()).stream()
+                    .min(Comparator.comparing(worker -> unresponsiveIds.contains(worker.id())))
+                    .orElseThrow(() -> new ZaffreException(
+                            ErrorCode.DATA_UNAVAILABLE,
+                            "No live worker has a copy of " + entry.name() + ", which may have rows of this append"));
+            Set<Integer> requestIndexes = IntStream.range(0, entry.requestIds().size())
+                    .filter(index -> isSearched.test(entry.requestIds().get(index)))
+                    .boxed()
+                    .collect(Collectors.toSet());
+            filesByHolder
+                    .computeIfAbsent(holder, _ -> new ArrayList<>())
+                    .add(new FileRows(entry.fileId(), requestIndexes));
+        }
+        return filesByHolder;
+    }
+
+    private static void scanSplit(
+            Request request, LocalFile file, int splitIndex, Set<Integer> requestIndexes, Set<Long> matches) {
+        long[] hashes = RowSample.hashRows(
+                request.hashedColumns(),
+                file.getIndex().getRowCount(splitIndex),
+                (column, memory) -> readColumn(file, splitIndex, column, memory));
+        try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            Vector indexes = readColumn(file, splitIndex, FileRewriter.REQUEST_COLUMN, memory);
+            for (int row = 0; row < hashes.length; row++) {
+                if (request.rowHashes().contains(hashes[row]) && requestIndexes.contains((int) indexes.getLong(row))) {
+                    matches.add(hashes[row]);
+                }
+            }
+        }
+    }
+
+    private static Vector readColumn(LocalFile file, int splitIndex, Column column, MemoryContext memory) {
+        return FileRewriter.readSplit(file, splitIndex, List.of(column), memory).getColumn(0);
+    }
+}

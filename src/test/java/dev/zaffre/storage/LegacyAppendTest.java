@@ -1,0 +1,104 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.StorageCluster.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.TableAdministration.Deletion;
+import dev.zaffre.storage.TableAdministration.RowCounts;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.WorkerAdministration.WorkerChange;
+import dev.zaffre.testing.DuckDb;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The release 72eaf68 confirmed four appends on two workers, and merged their files. Append n has four ids from {@code 100 * n} on
+ * worker-0, and four from {@code 100 * n + 10} on worker-1, which is then drained. The third had {@link #PREDICATE}, and the fourth
+ * {@link #REQUEST_ID}.
+ */
+class LegacyAppendTest {
+    private static final Path FIXTURE =
+            Path.of("src/test/resources/compacted-appends-format-4").toAbsolutePath();
+    private static final String PREDICATE = "id BETWEEN 300 AND 399";
+    private static final String REQUEST_ID = "named";
+    private static final int ROW_COUNT = 33;
+
+    private StorageCluster cluster;
+
+    @BeforeEach
+    void upgradeAndDrain(@TempDir Path root) throws IOException {
+        cluster = new StorageCluster(root);
+        for (String id : List.of(WRITER, "worker-0", "worker-1")) {
+            cluster.copyDisk(FIXTURE.resolve(id).toString(), id);
+        }
+        cluster.startNodes(2);
+        cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange("worker-1"));
+        cluster.stopNode("worker-1");
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, , false", "200, , true", "300, " + PREDICATE + ", false"})
+    void aRepeatWithoutTheDrainedWorkerIsRefused(int firstId, String predicate, boolean deletesRows) {
+        int deletedCount = deletesRows ? deleteEvenIds() : 0;
+
+        assertThatThrownBy(() -> appendIds(firstId, true, predicate, null))
+                .hasMessageContaining("by an earlier release");
+        assertThat(cluster.readTable("t")).hasSize(ROW_COUNT - deletedCount);
+    }
+
+    @Test
+    void newRowsWithinTheBoundsOfAMergedFileAreAppended() {
+        assertThat(appendIds(150, true, null, null)).isEqualTo(new RowCounts(4, 0, false));
+    }
+
+    @Test
+    void aCorrectionThatKeepsSomeRowsIsApplied() {
+        assertThat(appendIds(301, true, PREDICATE, null)).isEqualTo(new RowCounts(4, 8, false));
+    }
+
+    @Test
+    void aNewRequestIdAppendsTheSameRows() {
+        assertThat(appendIds(100, true, null, "new")).isEqualTo(new RowCounts(4, 0, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestIdIsARepeatOnlyWithItsOwnRows(boolean isOnWorkers) {
+        var _ = deleteEvenIds();
+
+        assertThat(appendIds(400, isOnWorkers, null, REQUEST_ID).isRepeat()).isTrue();
+        for (int firstId : List.of(100, 500)) {
+            assertThatThrownBy(() -> appendIds(firstId, isOnWorkers, null, REQUEST_ID))
+                    .hasMessageContaining("it had other files");
+        }
+    }
+
+    private int deleteEvenIds() {
+        cluster.call(WRITER, TableAdministration.DELETE_ROWS, new Deletion("t", "id % 2 = 0"));
+        return ROW_COUNT - cluster.readTable("t").size();
+    }
+
+    private RowCounts appendIds(int firstId, boolean isOnWorkers, String predicate, String requestId) {
+        Path directory = cluster.getNodeDirectory("worker-0").resolve("source-" + firstId);
+        DuckDb.writeParquet(
+                directory.resolve("a.parquet"),
+                "SELECT range AS id, 'name ' || range AS name FROM range(%d, %d)".formatted(firstId, firstId + 4));
+        Source source = new Source(directory.toString(), isOnWorkers, 0);
+        return cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", source, predicate, requestId));
+    }
+}
