@@ -11,4 +11,4 @@ file, because their rows differ. A repeat of an append that stored both links is
 
 **Cost.** Links no longer enlarge a dataset; hard links and copies do. A stored table keeps its duplicates until `table replace`.
 
-**Tests.** `ImportValuesTest.twoLinksToOneFileCountOnceForEachPartition` and `anAppendOfTwoLinksToOneFileKnowsTheFileIdsOfBoth`.
+**Tests.** `ImportValuesTest.twoLinksToOneFileCountOnceForEachPartition` and `anAppendOfLinksKnowsTheFileIdsOfAnEarlierBuild`.

@@ -44,7 +44,7 @@ final class PlacementWriter {
     private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
 
     /** Is given the files in table order. */
-    private interface Placement {
+    interface Placement {
         List<String> selectWorkers(Manifest.Entry entry);
 
         /** Returns whether all workers of {@code entry} must have their copies even if the file does not move. */
@@ -242,7 +242,7 @@ final class PlacementWriter {
                 return moves.selectWorkers(entry);
             }
 
-            /** The assigned workers of a substitute's file may be connected with empty or full disks. */
+            // The assigned workers of a substitute's file may be connected with empty or full disks.
             @Override
             public boolean requiresAllCopies(Manifest.Entry entry) {
                 List<String> holders = holdings.getHolders(entry.fileId());

@@ -61,19 +61,20 @@ class ImportValuesTest {
         assertThat(readRows()).hasToString("[[1, 3], [1, 3], [1, 3]]");
     }
 
-    @Test
-    void anAppendOfLinksKnowsTheFileIdsOfAnEarlierBuild() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"monday, t", "../day=3, t/day=3"})
+    void anAppendOfLinksKnowsTheFileIdsOfAnEarlierBuild(String latestTarget, String prefix) throws IOException {
         writeFile("day=3/hour=4/a.parquet", "SELECT 1 AS v");
         Path source = Files.createDirectory(directory.resolve("recent"));
         Files.createSymbolicLink(source.resolve("monday"), Path.of("../day=3"));
-        Files.createSymbolicLink(source.resolve("latest"), Path.of("monday"));
+        Files.createSymbolicLink(source.resolve("latest"), Path.of(latestTarget));
         ImportOptions options = new ImportOptions(List.of(), List.of(), 1, true, List.of(), List.of(), List.of());
         Path file = directory.resolve("day=3/hour=4/a.parquet");
 
         assertThat(SourceTable.open("t", source, options).getEarlierFileIds())
                 .containsValue(Set.of(
-                        SourceFile.computeFileId(file, "t/monday/hour=4/a.parquet"),
-                        SourceFile.computeFileId(file, "t/latest/hour=4/a.parquet")));
+                        SourceFile.computeFileId(file, prefix + "/monday/hour=4/a.parquet"),
+                        SourceFile.computeFileId(file, prefix + "/latest/hour=4/a.parquet")));
     }
 
     @ParameterizedTest
@@ -120,21 +121,6 @@ class ImportValuesTest {
         addTable("export");
 
         assertThat(readRows()).hasToString(expectedRows);
-    }
-
-    @Test
-    void anAppendOfTwoLinksToOneFileKnowsTheFileIdsOfBoth() throws IOException {
-        writeFile("day=3/out/a.parquet", "SELECT 1 AS v");
-        Path source = Files.createDirectory(directory.resolve("recent"));
-        Files.createSymbolicLink(source.resolve("monday"), Path.of("../day=3"));
-        Files.createSymbolicLink(source.resolve("latest"), Path.of("../day=3"));
-        ImportOptions options = new ImportOptions(List.of(), List.of(), 1, true, List.of(), List.of(), List.of());
-        Path file = directory.resolve("day=3/out/a.parquet");
-
-        assertThat(SourceTable.open("t", source, options).getEarlierFileIds())
-                .containsValue(Set.of(
-                        SourceFile.computeFileId(file, "t/day=3/monday/out/a.parquet"),
-                        SourceFile.computeFileId(file, "t/day=3/latest/out/a.parquet")));
     }
 
     @Test

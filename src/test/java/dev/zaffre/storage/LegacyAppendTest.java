@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The release 72eaf68 confirmed four appends on two workers, and merged their files. Append n has four ids from {@code 100 * n} on
@@ -86,6 +87,20 @@ class LegacyAppendTest {
             assertThatThrownBy(() -> appendIds(firstId, isOnWorkers, null, REQUEST_ID))
                     .hasMessageContaining("it had other files");
         }
+    }
+
+    @Test
+    @ExpectedToFail("The table cannot tell a row that was deleted from one that the request never had")
+    void aRequestIdWithSomeOfItsRowsAndNewOnesIsRefused() {
+        assertThatThrownBy(() -> appendIds(402, true, null, REQUEST_ID)).hasMessageContaining("it had other files");
+    }
+
+    @Test
+    @ExpectedToFail("A repeat with rows that were deleted cannot be told from a correction that adds them")
+    void aRepeatWithAPredicateIsRefusedAfterADelete() {
+        var _ = deleteEvenIds();
+
+        assertThatThrownBy(() -> appendIds(300, true, PREDICATE, null)).hasMessageContaining("by an earlier release");
     }
 
     private int deleteEvenIds() {
