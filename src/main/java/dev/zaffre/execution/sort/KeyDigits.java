@@ -4,6 +4,8 @@ import dev.zaffre.columnar.Layout;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.SortKey;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One sort key of a {@link RowBuffer} as a sequence of 64-bit digits, most significant first: the null flag, then one
@@ -18,14 +20,27 @@ final class KeyDigits {
     private final boolean hasNulls;
     private final boolean nullsFirst;
     private final boolean descending;
+    /** Whether the value's digit only tells -0.0 from every other value. */
+    private final boolean isZeroSign;
 
-    KeyDigits(SortKey key, RowBuffer rows) {
+    /** Returns the keys of {@code order}, followed by the tie-breakers of {@link RowOrder#compareRowsTotally}. */
+    static KeyDigits[] createAll(List<SortKey> order, RowBuffer rows) {
+        return Stream.concat(
+                        order.stream().map(key -> new KeyDigits(key, rows, /* isZeroSign= */ false)),
+                        order.stream()
+                                .filter(key -> rows.getColumn(key.columnIndex()).getLayout() == Layout.DOUBLE)
+                                .map(key -> new KeyDigits(key, rows, /* isZeroSign= */ true)))
+                .toArray(KeyDigits[]::new);
+    }
+
+    private KeyDigits(SortKey key, RowBuffer rows, boolean isZeroSign) {
+        this.isZeroSign = isZeroSign;
         column = rows.getColumn(key.columnIndex());
         layout = column.getLayout();
         offset = column.getOffset();
         hasNulls = column.hasNulls();
         nullsFirst = key.nullsFirst();
-        descending = key.descending();
+        descending = key.descending() && !isZeroSign;
     }
 
     int getFirstDigitIndex() {
@@ -84,6 +99,9 @@ final class KeyDigits {
             return KeyWords.encodeChunk(column.getStringAddress(row), column.getStringLength(row), digitIndex);
         }
         long word = column.getWord(row);
+        if (isZeroSign) {
+            return word == Double.doubleToRawLongBits(-0.0) ? 0 : 1;
+        }
         if (layout == Layout.INT128) {
             return digitIndex == 0 ? NativeMemory.getLong(row + offset + 8) : word ^ Long.MIN_VALUE;
         }

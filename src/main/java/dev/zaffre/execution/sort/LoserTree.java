@@ -52,7 +52,8 @@ final class LoserTree {
         for (int node = (losers.length + winner) >>> 1; node > 0; node >>>= 1) {
             MergeInput other = inputs[losers[node]];
             if (other.hasRow()
-                    && order.compareRows(other.batch, other.nextRow, input.batch, input.batch.rowCount() - 1) < 0) {
+                    && order.compareRowsTotally(other.batch, other.nextRow, input.batch, input.batch.rowCount() - 1)
+                            < 0) {
                 return false;
             }
         }
@@ -92,6 +93,6 @@ final class LoserTree {
         if (!left.hasRow() || !right.hasRow()) {
             return left.hasRow();
         }
-        return order.compareRows(left.batch, left.nextRow, right.batch, right.nextRow) < 0;
+        return order.compareRowsTotally(left.batch, left.nextRow, right.batch, right.nextRow) < 0;
     }
 }

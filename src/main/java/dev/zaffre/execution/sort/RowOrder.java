@@ -32,6 +32,26 @@ public final class RowOrder {
         return 0;
     }
 
+    /** Also orders rows that differ only in the signs of zero keys, so that rows with tied keys have identical keys. */
+    int compareRowsTotally(Batch left, int leftRow, Batch right, int rightRow) {
+        int comparison = compareRows(left, leftRow, right, rightRow);
+        for (int index = 0; comparison == 0 && index < keys.length; index++) {
+            Vector column = left.getColumn(keys[index].columnIndex());
+            if (column.getLayout() == Layout.DOUBLE && !column.isNull(leftRow)) {
+                comparison =
+                        compareValuesTotally(column, leftRow, right.getColumn(keys[index].columnIndex()), rightRow);
+            }
+        }
+        return comparison;
+    }
+
+    /** Like {@link #compareValues}, but -0.0 is below 0.0. */
+    public static int compareValuesTotally(Vector left, int leftRow, Vector right, int rightRow) {
+        return left.getLayout() == Layout.DOUBLE
+                ? Double.compare(left.getDouble(leftRow), right.getDouble(rightRow))
+                : compareValues(left, leftRow, right, rightRow);
+    }
+
     /** Compares two values of one type in the direction of {@code key}. */
     public static int compareKeys(SortKey key, Vector left, int leftRow, Vector right, int rightRow) {
         boolean isLeftNull = left.isNull(leftRow);

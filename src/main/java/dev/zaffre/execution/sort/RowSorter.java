@@ -46,7 +46,7 @@ final class RowSorter implements RowCursor {
         this.rows = rows;
         this.firstSortedIndex = firstSortedIndex;
         this.outputCount = outputCount;
-        keys = order.stream().map(key -> new KeyDigits(key, rows)).toArray(KeyDigits[]::new);
+        keys = KeyDigits.createAll(order, rows);
         int rowCount = rows.getRowCount();
         entries = new SortEntries(rows.getMemory().allocate((long) SortEntries.ENTRY_SIZE * rowCount));
         scratch = new SortEntries(rows.getMemory().allocate((long) SortEntries.ENTRY_SIZE * rowCount));

@@ -51,7 +51,7 @@ final class ThresholdFilter {
         int count = 0;
         for (int index = 0; index < candidateCount; index++) {
             int row = selectedRows[index];
-            if (words[row] < thresholdWord || order.compareRows(batch, row, threshold, 0) < 0) {
+            if (words[row] < thresholdWord || order.compareRowsTotally(batch, row, threshold, 0) < 0) {
                 selectedRows[count++] = row;
             }
         }

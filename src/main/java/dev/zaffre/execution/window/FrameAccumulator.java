@@ -181,8 +181,8 @@ interface FrameAccumulator {
 
         private boolean isPreferred(Vector column, int row, int selectedRow) {
             return switch (function) {
-                case MIN -> RowOrder.compareValues(column, row, column, selectedRow) < 0;
-                case MAX -> RowOrder.compareValues(column, row, column, selectedRow) > 0;
+                case MIN -> RowOrder.compareValuesTotally(column, row, column, selectedRow) < 0;
+                case MAX -> RowOrder.compareValuesTotally(column, row, column, selectedRow) > 0;
                 case FIRST_NON_NULL -> row < selectedRow;
                 default -> row > selectedRow;
             };

@@ -16,8 +16,10 @@ import dev.zaffre.testing.EdgeCaseRows;
 import dev.zaffre.testing.OperatorHarness;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -96,6 +98,26 @@ final class SortOperatorTest {
 
             SortModel.assertSorted(run.rows(), rows, ORDER, limit);
             assertThat(run.bytesAfterRelease()).isLessThan(run.bytesBeforeRelease() / 2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 70_000, 10})
+    void rowsThatDifferOnlyInTheSignOfAZeroHaveOneOrder(long limit, @TempDir Path directory) {
+        List<Type> types = List.of(Type.DOUBLE, Type.BIGINT);
+        List<List<Object>> expected = IntStream.range(0, 150_000)
+                .mapToObj(index -> List.<Object>of(index % 1000 < 15 ? -0.0 : 0.0, index / 1000L))
+                .toList();
+        List<List<Object>> input = new ArrayList<>(expected);
+        Collections.shuffle(input, new Random(1));
+        List<SortKey> order = List.of(new SortKey(0, true, true), new SortKey(1, false, false));
+
+        try (OperatorHarness harness = SpillHarness.createStarvedHarness(4096, directory)) {
+            List<List<Object>> actual = harness.run(
+                    createSource(types, input),
+                    new SortFactory(new PlanNode.Sort(new PlanNode.Values(types, List.of()), order, limit)));
+
+            assertThat(actual.equals(expected.stream().limit(limit).toList())).isTrue();
         }
     }
 
