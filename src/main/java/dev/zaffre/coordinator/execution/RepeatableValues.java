@@ -39,7 +39,8 @@ record RepeatableValues(QueryPlan plan) {
             case PlanNode.Limit limit
             when PinnedLimits.isPinned(plan, limit) ->
                 PinnedLimits.listProducers(plan, limit).stream()
-                        .allMatch(producer -> isRepeatableUpTo(PinnedLimits.removeTaskLimit(producer), Long.MAX_VALUE));
+                        .allMatch(producer -> isRepeatableUpTo(PinnedLimits.removeTaskLimit(producer), Long.MAX_VALUE)
+                                && producer.listSteps().stream().allMatch(this::hasRepeatableMatchOrder));
             case PlanNode.Limit limit
             when limit.offset() == 0 && limit.limit() >= endOffset -> isRepeatableUpTo(limit.input(), endOffset);
             case PlanNode.Sort sort when sort.limit() >= endOffset -> isRepeatableUpTo(sort.input(), Long.MAX_VALUE);
@@ -72,6 +73,17 @@ record RepeatableValues(QueryPlan plan) {
                         && (!WindowTies.dependsOnTieOrder(window) || hasTotalOrder(window));
             default -> false;
         };
+    }
+
+    /** A limit may cut the matches of one probe row, which come in the order of the image. */
+    private boolean hasRepeatableMatchOrder(PlanNode step) {
+        return !(step instanceof PlanNode.BroadcastJoin join)
+                || join.buildOutputs().isEmpty()
+                || plan.images().stream()
+                        .filter(spec -> spec.id() == join.imageId())
+                        .anyMatch(spec -> !(spec instanceof ImageSpec.QueryImage image)
+                                || new RepeatableValues(image.plan())
+                                        .hasTotalOrder(image.plan().getRoot().root()));
     }
 
     private static boolean isFloatingPointSum(WindowCall call) {

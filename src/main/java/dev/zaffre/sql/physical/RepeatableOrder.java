@@ -89,12 +89,14 @@ final class RepeatableOrder {
 
     /** Returns {@code plan} with a sort in each subquery whose image a resumed result needs in the same order. */
     static QueryPlan sortSubqueries(QueryPlan plan) {
-        if (plan.ordered() || plan.estimatedRowCount() <= MIN_ROW_COUNT) {
-            return plan;
-        }
+        return plan.estimatedRowCount() <= MIN_ROW_COUNT ? plan : sortSubqueries(plan, !plan.ordered());
+    }
+
+    private static QueryPlan sortSubqueries(QueryPlan plan, boolean isStreamed) {
         Set<Integer> imageIds = new HashSet<>();
-        collectImageIds(plan, plan.getRoot(), /* hasLimitedConsumer= */ false, imageIds);
+        collectImageIds(plan, plan.getRoot(), isStreamed, /* hasLimitedConsumer= */ false, imageIds);
         List<ImageSpec> images = plan.images().stream()
+                .map(image -> image.mapPlan(subquery -> sortSubqueries(subquery, /* isStreamed= */ false)))
                 .map(image -> imageIds.contains(image.id()) ? image.mapPlan(RepeatableOrder::sortResult) : image)
                 .toList();
         return plan.withParts(images, plan.fragments());
@@ -121,25 +123,38 @@ final class RepeatableOrder {
                         .anyMatch(step -> step instanceof PlanNode.Window || step instanceof PlanNode.PartitionedJoin);
     }
 
-    /** Below a limit, every image counts, because a limit resumes only with identical images. */
+    /**
+     * Below a limit whose rows stream to the client, every image counts, because it resumes only with identical images. Below any
+     * other limit, those count that order the matches of a probe row.
+     */
     private static void collectImageIds(
-            QueryPlan plan, Fragment fragment, boolean hasLimitedConsumer, Set<Integer> imageIds) {
+            QueryPlan plan,
+            Fragment fragment,
+            boolean hasStreamedConsumer,
+            boolean hasLimitedConsumer,
+            Set<Integer> imageIds) {
+        boolean isStreamed = hasStreamedConsumer;
         boolean isLimited = hasLimitedConsumer;
         for (PlanNode step : fragment.listSteps().reversed()) {
             switch (step) {
                 case PlanNode.Aggregate _, PlanNode.Sort _ -> {
-                    return;
+                    isStreamed = false;
+                    isLimited = false;
                 }
                 case PlanNode.Limit _ -> isLimited = true;
-                case PlanNode.ImageRows rows -> imageIds.add(rows.imageId());
+                case PlanNode.ImageRows rows -> {
+                    if (isStreamed) {
+                        imageIds.add(rows.imageId());
+                    }
+                }
                 case PlanNode.BroadcastJoin join -> {
-                    if (isLimited || !join.buildOutputs().isEmpty()) {
+                    if (join.buildOutputs().isEmpty() ? isStreamed && isLimited : isStreamed || isLimited) {
                         imageIds.add(join.imageId());
                     }
                 }
                 case PlanNode.RemoteSource source -> {
                     for (int fragmentId : source.fragmentIds()) {
-                        collectImageIds(plan, plan.fragments().get(fragmentId), isLimited, imageIds);
+                        collectImageIds(plan, plan.fragments().get(fragmentId), isStreamed, isLimited, imageIds);
                     }
                 }
                 default -> {}

@@ -5,18 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSequencesTest {
+    private static final String LIMITED_JOIN = """
+            SELECT s.sale_id + g.product_id AS key FROM sales s
+            JOIN (SELECT DISTINCT product_id % 9 AS store_id, product_id FROM product) g USING (store_id) LIMIT 600500""";
+
     @ParameterizedTest
     @CsvSource({
         "sale_id + random(), ORDER BY store_id, true",
@@ -79,6 +86,31 @@ class ResultSequencesTest {
             withExceptions = AssertionError.class)
     void anExportThatLookupsFilterResumes() {
         assertResumes("SELECT sale_id, segment FROM sales JOIN customer_profile USING (customer_id)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT key, count(*) FROM (%s) x GROUP BY key LIMIT 200000",
+                "SELECT * FROM (%s) x ORDER BY key LIMIT 200000"
+            })
+    void aLimitThatCutsTheMatchesOfASubqueryResumesFromASortedImage(String template) {
+        QueryPlan plan =
+                PinnedLimits.pinLimits(SortBoundariesTest.createPlan(template.formatted(LIMITED_JOIN), "merge"));
+        List<ImageSpec> unsortedImages = plan.images().stream()
+                .map(image -> image.mapPlan(ResultSequencesTest::removeLastSort))
+                .toList();
+
+        assertThat(new ResultSequences(plan).hasRepeatableValues()).isTrue();
+        assertThat(new ResultSequences(plan.withParts(unsortedImages, plan.fragments())).hasRepeatableValues())
+                .isFalse();
+    }
+
+    private static QueryPlan removeLastSort(QueryPlan plan) {
+        Fragment root = plan.getRoot();
+        List<Fragment> fragments = new ArrayList<>(plan.fragments());
+        fragments.set(root.id(), root.root() instanceof PlanNode.Sort sort ? root.withRoot(sort.input()) : root);
+        return plan.withParts(plan.images(), fragments);
     }
 
     private static void assertResumes(String sql) {

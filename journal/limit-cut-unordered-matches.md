@@ -1,0 +1,12 @@
+# A resumed aggregation over a limited join returned groups twice
+
+An independent test of the core killed a worker while a client read `GROUP BY g LIMIT 200000` over a limited one-to-many join to a
+subquery. In about one kill of five, the query ended as `SPOOLED` with some 870 groups twice.
+
+The inner limit takes its rows in table order, and so counted as repeatable. It can cut the matches of one probe row, however, and those
+come in the order of the subquery's image, which a new attempt builds in another order. Only images whose rows stream to the client were sorted.
+
+The planner now also sorts an image whose matches a limit cuts below an aggregation, a sort or another subquery. `RepeatableValues` accepts
+such a limit only with a sorted image. The cost is that sort; it was not measured.
+
+`ResultSequencesTest.aLimitThatCutsTheMatchesOfASubqueryResumesFromASortedImage` shows the bug. The original case then passed 20 rounds.
