@@ -25,7 +25,7 @@ public record QueryRequest(
         List<@Nullable Object> parameters,
         boolean retain,
         @Nullable Long limit) {
-    /** A value that a JSON number or string would turn into a DECIMAL, or into the DATE beside it. */
+    /** A value that a JSON number or string would turn into another numeric type, or into the DATE beside it. */
     record TypedValue(String type, String value) {}
 
     public QueryRequest {
@@ -55,8 +55,7 @@ public record QueryRequest(
     private static @Nullable Object toJsonValue(@Nullable Object parameter) {
         return switch (parameter) {
             case null -> null;
-            // With an exponent, the server would take it for a DOUBLE.
-            case BigDecimal number when number.scale() < 0 -> number.toBigInteger();
+            case BigDecimal number when number.scale() <= 0 -> new TypedValue("DECIMAL", number.toPlainString());
             case Float number -> new TypedValue("REAL", number.toString());
             case Double number -> new TypedValue("DOUBLE", number.toString());
             case String _, Boolean _, Number _, TypedValue _ -> parameter;

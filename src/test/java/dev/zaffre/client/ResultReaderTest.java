@@ -87,10 +87,24 @@ class ResultReaderTest {
 
         try (ResultReader<JsonNode> reader = client.readResult(request, DECODER)) {
             assertThat(reader.readPage().content().toString().replace('"', '`'))
-                    .isEqualTo("[[`it's`,true,9223372036854775807,`0.10`,1000,`2026-03-01`,"
+                    .isEqualTo("[[`it's`,true,9223372036854775807,`0.10`,`1000`,`2026-03-01`,"
                             + "`2026-03-01T08:30:00`,`NaN`,null]]");
         }
         assertFailure(ErrorCode.INVALID_VALUE, () -> QueryRequest.of("SELECT ?", List.of()));
+    }
+
+    @Test
+    void aWholeBigDecimalDividesAsADecimal() throws IOException {
+        QueryRequest request = QueryRequest.of(
+                "SELECT 150 / ? = 1.5, 150 / ? = -1.5, 2000000000 * ? = 20000000000 LIMIT ?",
+                new BigDecimal("100"),
+                new BigDecimal("-1E+2"),
+                BigDecimal.TEN,
+                BigDecimal.ONE);
+
+        try (ResultReader<JsonNode> reader = client.readResult(request, DECODER)) {
+            assertThat(reader.readPage().content()).hasToString("[[true,true,true]]");
+        }
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +44,9 @@ public final class ApiRequests {
 
     private static final Map<String, Type> PARAMETER_TYPES =
             Map.of("REAL", Type.REAL, "DOUBLE", Type.DOUBLE, "TIMESTAMP", Type.TIMESTAMP);
+
+    /** The digits are limited, because parsing takes quadratic time. */
+    private static final Pattern DECIMAL_TEXT = Pattern.compile("-?[0-9]{1,400}(\\.[0-9]{1,400})?");
 
     /** {@code limit} is that of the first page, if the response is to include it. */
     record Submission(
@@ -134,19 +138,19 @@ public final class ApiRequests {
     }
 
     private static Literal readTypedValue(JsonNode parameter, int index) {
-        Type type = PARAMETER_TYPES.get(parameter.path("type").asText());
-        if (type != null
-                && parameter.size() == 2
-                && parameter.path("value").isTextual()
-                && Scalars.cast(
-                                new Literal(
-                                        Type.VARCHAR, parameter.path("value").asText()),
-                                type)
-                        instanceof Literal value) {
-            return value;
+        if (parameter.size() == 2 && parameter.path("value").isTextual()) {
+            String typeName = parameter.path("type").asText();
+            String text = parameter.path("value").asText();
+            if (typeName.equals("DECIMAL") && DECIMAL_TEXT.matcher(text).matches()) {
+                return SqlStatement.toLiteral(new BigDecimal(text));
+            }
+            Type type = PARAMETER_TYPES.get(typeName);
+            if (type != null && Scalars.cast(new Literal(Type.VARCHAR, text), type) instanceof Literal value) {
+                return value;
+            }
         }
         throw createError("parameters[" + index + "] is " + parameter
-                + ", expected the type REAL, DOUBLE or TIMESTAMP, and a string of that type as its value");
+                + ", expected the type DECIMAL, REAL, DOUBLE or TIMESTAMP, and a string of that type as its value");
     }
 
     private static @Nullable String readProperty(

@@ -72,7 +72,7 @@ public final class Parameters {
             return defaultValue;
         }
         Type type = getValue(parameter).type();
-        if (!(type.isInteger() || type.equals(Type.VARCHAR)) || !text.matches("\\d{1,18}")) {
+        if (!(type.isExactNumeric() || type.equals(Type.VARCHAR)) || !text.matches("\\d{1,18}")) {
             throw parameter
                     .position()
                     .createError(
