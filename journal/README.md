@@ -33,6 +33,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A dimension that returned to an earlier version had no images](dimension-rollback-had-no-images.md)
 - [A disk of a tested backup outvoted the intact voters](tested-backup-outvoted-intact-voters.md)
 - [A drain never committed while appends continued](drain-starved-by-appends.md)
+- [A drain stopped a connected substitute with a file's last copy](drain-stopped-connected-substitute.md)
 - [A drain succeeded for a stopped worker with a file's last copy](drain-ignores-stopped-substitute.md)
 - [A drain waited for idle queries](drain-waited-for-idle-queries.md)
 - [A duplicate id displaced a worker that was cut off from another](duplicate-id-displaced-cut-off-worker.md)
@@ -77,6 +78,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A restarted node lacked the secret, and `cluster.json` became readable](restarted-node-lacked-the-secret.md)
 - [A restarted worker did not wait for a disconnected coordinator](restarted-worker-deleted-needed-files.md)
 - [A result that was estimated at one row was preempted](underestimated-result-was-preempted.md)
+- [A resumed aggregation over a limited join returned groups twice](limit-cut-unordered-matches.md)
 - [A resumed export lost rows](resumed-export-lost-rows.md)
 - [A reused request id restored deleted rows, or skipped new files](reused-request-id.md)
 - [A rolling upgrade stored rows twice](mixed-release-changes.md)
@@ -96,6 +98,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)
 - [A truncated page looked complete](truncated-http-pages.md)
 - [A voter of a tested backup stopped the running cluster](voter-of-a-copy-stopped-statements.md)
+- [A warning blamed a table command that nobody had run](warning-blamed-a-table-command.md)
 - [A wide import exceeded `node.memory`](wide-import-exceeded-node-memory.md)
 - [A worker that was added to a backup replaced the running catalog](added-voter-of-a-copy-replaced-catalog.md)
 - [A worker that was cut off from its peers delayed deletes and failed queries](worker-cut-off-from-peers.md)
@@ -108,10 +111,6 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)
 - [An append just after an unmount wrote below the mount point](append-after-unmount.md)
 - [An append of an earlier release was stored again after a drain](earlier-append-repeated-after-drain.md)
-- [A drain stopped a connected substitute with a file's last copy](drain-stopped-connected-substitute.md)
-- [Two links to one file stored its rows twice](two-links-stored-rows-twice.md)
-- [`add-worker` and `drain` never ended beside appends of several files](add-worker-starved-by-appends.md)
-- [A warning blamed a table command that nobody had run](warning-blamed-a-table-command.md)
 - [An append with a hidden file was stored again after an upgrade](repeated-append-with-hidden-file.md)
 - [An import of many wide files ended its worker](many-wide-files-end-worker.md)
 - [An import omitted the extra file of an absent worker](absent-worker-extra-file-omitted.md)
@@ -175,7 +174,6 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Outside UTC, pgjdbc and PostgreSQL disagree about times without a zone](columns-without-a-zone.md)
 - [Overload alone failed queries that waited for an image](suspected-builder-failed-queries.md)
 - [Overwriting a source file during its import crashed the node](overwritten-source-crashed-node.md)
-- [pgjdbc's offsets applied in sessions that were in UTC](client-zone-of-session.md)
 - [Planning one statement exhausted the heap](planning-exhausted-heap.md)
 - [PostgreSQL clients that read a wide row slowly were reset](postgres-slow-readers-evicted.md)
 - [PostgreSQL clients that read wide rows were reset](postgres-wide-rows-reset-readers.md)
@@ -185,11 +183,13 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Results described as timestamptz shifted dates and local times](zoned-results-with-local-fields.md)
 - [Resumption depended on the order of rows](resumption-depended-on-row-order.md)
 - [Rewriting a long catalog query allocated too much](catalog-query-allocation.md)
+- [Signed zeros duplicated the rows of a resumed window](signed-zeros-duplicated-resumed-rows.md)
 - [Signing out of the page while offline left the SQL visible](offline-sign-out.md)
 - [Slow disks prevented every election](slow-disks-prevented-elections.md)
 - [Stored invalid UTF-8 merged distinct strings](invalid-utf8-merged-strings.md)
 - [Subqueries in PARTITION BY, and those that read a column of USING, were refused](refused-subquery-forms.md)
 - [Subquery images exceeded worker memory](subquery-images-exceeded-worker-memory.md)
+- [The Java client's whole BigDecimal divided as an integer](whole-big-decimal-divided-as-integer.md)
 - [The end of a result was cut at shutdown](unsent-result-bytes.md)
 - [The files of an unmounted disk were never copied](unmounted-disk-stays-healthy.md)
 - [The operator `~` had a lower precedence than in PostgreSQL](regex-match-precedence.md)
@@ -201,6 +201,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The sort for resumption failed streamed results](added-sort-failed-streamed-results.md)
 - [Three commands destroyed a user's files](commands-destroyed-user-files.md)
 - [Two equal DOUBLE sums in one query differed](reproducible-sums.md)
+- [Two links to one file stored its rows twice](two-links-stored-rows-twice.md)
 - [Two processes with one id](duplicate-node-ids.md)
 - [Two references to a small WITH query exceeded the memory limit](small-with-query-over-many-lookups.md)
 - [Two security findings that were left unchanged](rpc-proof-and-host-header.md)
@@ -219,6 +220,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`--state-dir` addressed another cluster](state-directory-addressed-another-cluster.md)
 - [`DISTINCT ON` and windows ignored the order of a derived table](windows-ignored-the-order-of-a-derived-table.md)
 - [`DISTINCT` could not be ordered by an aggregate with `FILTER`](distinct-ordered-by-a-filtered-aggregate.md)
+- [`add-worker` and `drain` never ended beside appends of several files](add-worker-starved-by-appends.md)
 - [`cluster restart-node` founded a second cluster](restarted-node-founded-second-cluster.md)
 - [`cluster start` discarded confirmed changes](cluster-start-discarded-confirmed-changes.md)
 - [`cluster start` replaced a table with an undecodable manifest](cluster-start-stored-undecodable-manifest.md)
@@ -229,4 +231,5 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [corr of a constant and NaN was NaN](corr-of-constant-and-nan.md)
 - [pgjdbc rounded a decimal to an earlier execution's scale](pgjdbc-decimal-scale.md)
 - [pgjdbc's offset still applied in nested expressions](pgjdbc-offset-in-nested-expressions.md)
+- [pgjdbc's offsets applied in sessions that were in UTC](client-zone-of-session.md)
 - [pgjdbc's timestamps were shifted by the JVM's offset](pgjdbc-timestamp-offset.md)
