@@ -94,6 +94,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A suspended export failed when a profile changed](suspended-lookup-export-failed.md)
 - [A suspended sort lost its space to younger queries](suspended-sort-lost-its-space.md)
 - [A suspension failed a sort if the coordinator's disk was full](suspension-with-a-full-disk.md)
+- [A takeover by a restarted Redis replica went unnoticed](takeover-by-restarted-redis-replica.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)
 - [A truncated page looked complete](truncated-http-pages.md)
@@ -179,7 +180,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [PostgreSQL clients that read wide rows were reset](postgres-wide-rows-reset-readers.md)
 - [Prepared statements and Flight uploads exhausted the heap](client-heap.md)
 - [Queries failed with `LOOKUP_FAILED` after the store had recovered](lookups-failed-after-recovery.md)
+- [Redis evicted rows to buffer a worker's replies](redis-replies-evicted-rows.md)
 - [Regressions of the import fixes](import-fix-regressions.md)
+- [Requests to a Redis Cluster exceeded their limit](redis-cluster-requests-exceeded-limit.md)
 - [Results described as timestamptz shifted dates and local times](zoned-results-with-local-fields.md)
 - [Resumption depended on the order of rows](resumption-depended-on-row-order.md)
 - [Rewriting a long catalog query allocated too much](catalog-query-allocation.md)

@@ -27,4 +27,4 @@ A takeover that no reachable node knows of cannot be detected.
 **Cost.** One more command to each replica. A point query's median was 27 ms instead of 18 ms, in one run each with six servers on three
 shared cores. A replica that falls silent delays one query by 1 s.
 
-**Test.** `RedisSourceTest.aPrimaryThatIsUnawareOfATakeoverIsNotRead`.
+**Test.** `RedisTakeoverTest.aPrimaryThatIsUnawareOfATakeoverIsNotRead`.

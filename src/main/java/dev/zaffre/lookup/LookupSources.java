@@ -27,6 +27,7 @@ final class LookupSources {
                     "A cluster has one lookup store: use either %s, or the simulator (--lookup-table, %s)"
                             .formatted(LookupSettings.REDIS_FILE.key(), LookupSettings.ENDPOINTS.key()));
         }
-        return new RedisSource(RedisConfiguration.read(redisFile.get()));
+        return new RedisSource(
+                RedisConfiguration.read(redisFile.get()), configuration.get(LookupSettings.MAX_IN_FLIGHT_BYTES));
     }
 }

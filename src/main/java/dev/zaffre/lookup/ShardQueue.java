@@ -26,7 +26,11 @@ final class ShardQueue {
 
     private record Permit(Entry entry, long byteCount) {}
 
+    /** The permits that any request may use. */
     private final int maxRequestCount;
+    /** The further permits of {@link #acquireExtraPermit}. */
+    private final int reservedRequestCount;
+
     private final long maxByteCount;
 
     @GuardedBy("this")
@@ -51,8 +55,9 @@ final class ShardQueue {
             new AtomicReference<>(new CompletableFuture<>());
     private volatile long lastResponseNanos = System.nanoTime();
 
-    ShardQueue(int maxRequestCount, long maxByteCount) {
-        this.maxRequestCount = maxRequestCount;
+    ShardQueue(int totalRequestCount, long maxByteCount, boolean isClustered) {
+        reservedRequestCount = isClustered ? Math.min(Math.ceilDiv(totalRequestCount, 4), totalRequestCount - 1) : 0;
+        maxRequestCount = totalRequestCount - reservedRequestCount;
         this.maxByteCount = maxByteCount;
     }
 
@@ -116,11 +121,11 @@ final class ShardQueue {
     }
 
     /**
-     * Requests for a failed server of a cluster may hold all permits. A request may therefore exceed the limits, by up to a quarter of
-     * {@code maxRequestCount}, if each one in flight needs a server that it does not.
+     * Requests for a failed server of a cluster may hold all other permits. A request may therefore take a reserved one if each request
+     * in flight needs a server that it does not. Estimated bytes do not count here; the source limits the bytes that it has measured.
      */
     private synchronized @Nullable Permit acquireExtraPermit() {
-        if (requestCount - maxRequestCount >= Math.ceilDiv(maxRequestCount, 4)) {
+        if (requestCount - maxRequestCount >= reservedRequestCount) {
             return null;
         }
         Iterator<Entry> entries = Iterators.concat(interactiveEntries.iterator(), bulkEntries.iterator());

@@ -31,7 +31,8 @@ record StoreClient(
         int shardCount = source.getShardCount();
         int maxRequestCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_REQUESTS);
         long maxByteCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_BYTES);
-        List<ShardQueue> shardQueues = Stream.generate(() -> new ShardQueue(maxRequestCount, maxByteCount / shardCount))
+        List<ShardQueue> shardQueues = Stream.generate(
+                        () -> new ShardQueue(maxRequestCount, maxByteCount / shardCount, source.isClustered()))
                 .limit(shardCount)
                 .toList();
         RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(scheduler, configuration, metrics.retries());

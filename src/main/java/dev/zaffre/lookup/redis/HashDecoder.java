@@ -80,6 +80,15 @@ final class HashDecoder {
                 .toList();
     }
 
+    /** Returns the fields whose type does not limit their length. */
+    List<String> listStringFieldNames() {
+        return columns.stream()
+                .filter(column -> column.type().getLayout() == Layout.STRING)
+                .map(Column::name)
+                .filter(listFieldNames()::contains)
+                .toList();
+    }
+
     /** Returns the rows of a {@link LookupResult}, given the replies for the first keys. The others are UNPROCESSED. */
     Batch decodeRows(List<HashReply> replies) {
         IntUnaryOperator statusOfRow =

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The reply to HMGET, HLEN, HKEYS or HGETALL for one key. It keeps only the requested fields, within a budget. */
+/** The reply to HMGET, HLEN, HSTRLEN, HKEYS or HGETALL for one key. It keeps only the requested fields, within a budget. */
 final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
     private final CommandType type;
     private final List<ByteBuffer> fieldNames;
@@ -16,6 +16,7 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
     private final byte[] @Nullable [] values;
     private long elementCount;
     private long byteCount;
+    private long transferredByteCount;
     /** The index in {@code fieldNames} of the last name in the reply, or -1. */
     private int fieldIndex;
 
@@ -30,13 +31,21 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
         values = new byte[fieldNames.size()][];
     }
 
-    /** {@code count} is the reply to HLEN, or the length of a name or value that {@link ReplySizeFilter} has discarded. */
+    /** Returns the reply for a key that is left to a later request. */
+    static HashReply createUnprocessed() {
+        HashReply reply = new HashReply(CommandType.HMGET, List.of(), new ReplyBudget());
+        reply.isIncomplete = true;
+        return reply;
+    }
+
+    /** {@code count} is the reply to HLEN or HSTRLEN, or the length of a name or value that {@link ReplySizeFilter} has discarded. */
     @Override
     public void set(long count) {
-        if (type == CommandType.HLEN) {
+        if (type == CommandType.HLEN || type == CommandType.HSTRLEN) {
             elementCount = count;
             return;
         }
+        transferredByteCount += count;
         if (type == CommandType.HMGET || (type == CommandType.HGETALL && elementCount % 2 == 1 && fieldIndex >= 0)) {
             isIncomplete = true;
             hasRequestedField = true;
@@ -48,6 +57,7 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
 
     @Override
     public void set(@Nullable ByteBuffer element) {
+        transferredByteCount += element == null ? 0 : element.remaining();
         if (type == CommandType.HMGET) {
             storeValue((int) elementCount, element);
         } else if (type == CommandType.HKEYS) {
@@ -81,6 +91,16 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
     /** Returns the size of the requested values, including those that were not kept. */
     long getByteCount() {
         return byteCount;
+    }
+
+    /** Returns the size of all names and values in the reply. */
+    long getTransferredByteCount() {
+        return transferredByteCount;
+    }
+
+    /** Returns the reply to HLEN or HSTRLEN. */
+    long getLength() {
+        return elementCount;
     }
 
     private void storeValue(int index, @Nullable ByteBuffer value) {

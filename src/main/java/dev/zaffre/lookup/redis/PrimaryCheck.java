@@ -3,21 +3,18 @@ package dev.zaffre.lookup.redis;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.lettuce.core.RedisException;
+import io.lettuce.core.RedisURI;
 import io.lettuce.core.cluster.SlotHash;
 import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.models.partitions.ClusterPartitionParser;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * primary as failed or replaced, so any majority reveals it. A takeover needs no votes, so the replicas are asked too. Thread-safe.
  */
 final class PrimaryCheck {
-    private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(1);
+    private record Replica(String nodeId, RedisURI address) {}
 
     private final StatefulRedisClusterConnection<byte[], byte[]> connection;
+    private final Function<RedisURI, ReplicaConnection> replicaConnections;
     private final Set<String> primaryIds;
 
     /** The last poll that was sent. It gives the ids of the failed nodes. */
@@ -39,11 +37,11 @@ final class PrimaryCheck {
     @GuardedBy("this")
     private long lastPollNanos;
 
-    @GuardedBy("this")
-    private final Map<String, CompletableFuture<Partitions>> lastViewsByReplicaId = new HashMap<>();
-
-    PrimaryCheck(StatefulRedisClusterConnection<byte[], byte[]> connection) {
+    PrimaryCheck(
+            StatefulRedisClusterConnection<byte[], byte[]> connection,
+            Function<RedisURI, ReplicaConnection> replicaConnections) {
         this.connection = connection;
+        this.replicaConnections = replicaConnections;
         primaryIds = listPrimaryIds(connection.getPartitions());
     }
 
@@ -72,14 +70,12 @@ final class PrimaryCheck {
         }
         Poll poll = new Poll();
         lastPollNanos = System.nanoTime();
-        CompletableFuture<Set<String>> failedIds = poll.result;
-        for (RedisClusterNode node : connection.getPartitions()) {
-            if (!primaryIds.contains(node.getNodeId())) {
-                failedIds = failedIds.thenCombine(
-                        findReplacedPrimaries(node.getNodeId()),
-                        (first, second) -> Sets.union(first, second).immutableCopy());
-            }
-        }
+        Set<Replica> knownReplicas = listReplicas(connection.getPartitions());
+        // A replica may have joined, or changed its address, since the connection was opened.
+        CompletableFuture<Set<String>> failedIds = addReplacedPrimaries(
+                poll.result.thenCompose(ids -> addReplacedPrimaries(
+                        CompletableFuture.completedFuture(ids), Sets.difference(poll.replicas, knownReplicas))),
+                knownReplicas);
         lastPoll = failedIds;
         for (String nodeId : primaryIds) {
             var _ = fetchView(nodeId).thenAccept(poll::addView).whenComplete((_, failure) -> {
@@ -94,22 +90,32 @@ final class PrimaryCheck {
         return failedIds;
     }
 
-    /**
-     * Returns the ids of the primaries that {@code replicaId} has replaced. A replica that has not answered its last request is not
-     * awaited, so an unreachable one delays only one poll.
-     */
-    @GuardedBy("this")
-    private CompletableFuture<Set<String>> findReplacedPrimaries(String replicaId) {
-        CompletableFuture<Partitions> lastView = lastViewsByReplicaId.get(replicaId);
-        boolean isAwaited = lastView == null || lastView.state() == Future.State.SUCCESS;
-        CompletableFuture<Partitions> view = lastView == null || lastView.isDone() ? fetchView(replicaId) : lastView;
-        lastViewsByReplicaId.put(replicaId, view);
-        if (!isAwaited) {
-            return CompletableFuture.completedFuture(Set.of());
+    /** Adds to {@code nodeIds} the primaries that a reachable one of {@code replicas} has replaced. */
+    private CompletableFuture<Set<String>> addReplacedPrimaries(
+            CompletableFuture<Set<String>> nodeIds, Set<Replica> replicas) {
+        CompletableFuture<Set<String>> result = nodeIds;
+        for (Replica replica : replicas) {
+            result = result.thenCombine(
+                    replicaConnections
+                            .apply(replica.address())
+                            .fetchView()
+                            .thenApply(view -> listReplacedIds(view, replica.nodeId()))
+                            .exceptionally(_ -> Set.of()),
+                    (first, second) -> Sets.union(first, second).immutableCopy());
         }
-        return view.thenApply(nodes -> listReplacedIds(nodes, replicaId))
-                .orTimeout(REPLICA_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .exceptionally(_ -> Set.of());
+        return result;
+    }
+
+    private Set<Replica> listReplicas(Partitions view) {
+        return view.stream()
+                .filter(node -> !primaryIds.contains(node.getNodeId())
+                        && node.getUri() != null
+                        && !node.is(RedisClusterNode.NodeFlag.NOADDR)
+                        && !node.is(RedisClusterNode.NodeFlag.HANDSHAKE))
+                .map(node -> new Replica(
+                        node.getNodeId(),
+                        RedisURI.create(node.getUri().getHost(), node.getUri().getPort())))
+                .collect(Collectors.toSet());
     }
 
     /** A former primary may also list itself instead of its successor, but has the lower configuration epoch. */
@@ -142,6 +148,7 @@ final class PrimaryCheck {
     /** Counts the answers of the primaries until a majority agrees with the connection, or no longer can. */
     private final class Poll {
         final CompletableFuture<Set<String>> result = new CompletableFuture<>();
+        final Set<Replica> replicas = ConcurrentHashMap.newKeySet();
         private final Set<String> failedIds = ConcurrentHashMap.newKeySet();
         private final AtomicInteger agreementCount = new AtomicInteger();
         private final AtomicInteger failureCount = new AtomicInteger();
@@ -153,6 +160,7 @@ final class PrimaryCheck {
             view.stream()
                     .filter(node -> node.is(RedisClusterNode.NodeFlag.FAIL))
                     .forEach(node -> failedIds.add(node.getNodeId()));
+            replicas.addAll(listReplicas(view));
             if (2 * agreementCount.incrementAndGet() > primaryIds.size()) {
                 result.complete(Set.copyOf(failedIds));
             }

@@ -19,10 +19,12 @@ import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.resource.ClientResources;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -48,9 +50,14 @@ final class RedisConnector implements AutoCloseable {
     /** An open connection. {@code primaryCheck} is absent for a single server. */
     record Session(
             StatefulConnection<byte[], byte[]> connection,
+            ReplyLimiter replyLimiter,
             @Nullable PrimaryCheck primaryCheck) {}
 
     private final ClientResources resources = ReplySizeFilter.createClientResources();
+    private final RedisClient serverClient = RedisClient.create(resources);
+    /** They outlive a session, whose replacement must not interrupt a check for a takeover. */
+    private final Map<RedisURI, ReplicaConnection> replicaConnectionsByAddress = new ConcurrentHashMap<>();
+
     private final AbstractRedisClient client;
     private final Supplier<CompletionStage<Session>> opener;
 
@@ -66,7 +73,7 @@ final class RedisConnector implements AutoCloseable {
     /** The nodes of a cluster when it was last reached. */
     private volatile Partitions topology = new Partitions();
 
-    RedisConnector(RedisConfiguration configuration) {
+    RedisConnector(RedisConfiguration configuration, long maxInFlightByteCount) {
         SslOptions.Builder sslOptions = SslOptions.builder().jdkSslProvider();
         if (configuration.caFile() != null) {
             sslOptions.trustManager(configuration.caFile().toFile());
@@ -84,28 +91,33 @@ final class RedisConnector implements AutoCloseable {
                                     .withTimeout(NODE_TIMEOUT)
                                     .build())
                             .toList());
+            SocketOptions socketOptions =
+                    SocketOptions.builder().connectTimeout(NODE_TIMEOUT).build();
             clusterClient.setOptions(ClusterClientOptions.builder(options)
-                    .socketOptions(
-                            SocketOptions.builder().connectTimeout(NODE_TIMEOUT).build())
+                    .socketOptions(socketOptions)
                     .build());
+            serverClient.setOptions(
+                    options.mutate().socketOptions(socketOptions).build());
             client = clusterClient;
             opener = () -> clusterClient
                     .refreshPartitionsAsync()
                     .thenCompose(_ -> clusterClient.connectAsync(ByteArrayCodec.INSTANCE))
                     .thenApply(open -> {
                         topology = open.getPartitions();
-                        return new Session(open, new PrimaryCheck(open));
+                        return new Session(
+                                open,
+                                new ReplyLimiter(maxInFlightByteCount),
+                                new PrimaryCheck(open, address -> getReplicaConnection(configuration, address)));
                     });
         } else {
             RedisURI endpoint = RedisURI.builder(configuration.endpoints().getFirst())
                     .withTimeout(SILENCE_TIMEOUT)
                     .build();
-            RedisClient serverClient = RedisClient.create(resources);
             serverClient.setOptions(options);
             client = serverClient;
             opener = () -> serverClient
                     .connectAsync(ByteArrayCodec.INSTANCE, endpoint)
-                    .thenApply(open -> new Session(open, null));
+                    .thenApply(open -> new Session(open, new ReplyLimiter(maxInFlightByteCount), null));
         }
     }
 
@@ -124,6 +136,18 @@ final class RedisConnector implements AutoCloseable {
                         opener,
                         CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, BlockingTasks::start))
                 .thenCompose(Function.identity());
+    }
+
+    private ReplicaConnection getReplicaConnection(RedisConfiguration configuration, RedisURI address) {
+        return replicaConnectionsByAddress.computeIfAbsent(
+                address,
+                _ -> new ReplicaConnection(
+                        serverClient,
+                        RedisURI.builder(configuration.endpoints().getFirst())
+                                .withHost(address.getHost())
+                                .withPort(address.getPort())
+                                .withTimeout(NODE_TIMEOUT)
+                                .build()));
     }
 
     /** Returns the ids of the last known primaries of {@code keys}. */
@@ -171,6 +195,7 @@ final class RedisConnector implements AutoCloseable {
     @Override
     public void close() {
         client.shutdown(Duration.ZERO, SHUTDOWN_TIMEOUT);
+        serverClient.shutdown(Duration.ZERO, SHUTDOWN_TIMEOUT);
         var _ = resources.shutdown(0, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 

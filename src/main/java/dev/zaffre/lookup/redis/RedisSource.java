@@ -51,9 +51,9 @@ public final class RedisSource implements LookupSource {
 
     private volatile long lastReplyNanos = System.nanoTime();
 
-    public RedisSource(RedisConfiguration configuration) {
+    public RedisSource(RedisConfiguration configuration, long maxInFlightByteCount) {
         this.configuration = configuration;
-        connector = new RedisConnector(configuration);
+        connector = new RedisConnector(configuration, maxInFlightByteCount);
         schemas = configuration.tables().stream()
                 .map(table -> table.createSchema(UNKNOWN_VERSION))
                 .toList();
@@ -108,7 +108,8 @@ public final class RedisSource implements LookupSource {
         boolean checksRole = !configuration.cluster() && !configuration.allowReplica();
         return connection
                 .thenCompose(session -> {
-                    HashReader reader = new HashReader(session.connection(), decoder.listFieldNames(), checksRole);
+                    HashReader reader = new HashReader(
+                            session, decoder.listFieldNames(), decoder.listStringFieldNames(), checksRole);
                     openedReader.complete(reader);
                     CompletableFuture<List<HashReply>> replies = isProbe
                             ? probeTable(session, reader, table, request.freshNanos())

@@ -23,7 +23,11 @@ class HashReaderTest {
                         new Class<?>[] {StatefulConnection.class},
                         (_, _, _) -> nodeConnection.join());
 
-        CompletableFuture<?> hashes = new HashReader(blockingConnection, List.of("name"), /* checksRole= */ false)
+        CompletableFuture<?> hashes = new HashReader(
+                        new RedisConnector.Session(blockingConnection, new ReplyLimiter(1), null),
+                        List.of("name"),
+                        List.of(),
+                        /* checksRole= */ false)
                 .readHashes(List.of("p:1".getBytes(UTF_8)), 1);
 
         assertThat(hashes).isNotDone();

@@ -73,6 +73,10 @@ final class RedisServer implements AutoCloseable {
         runProgram("", "sh", "-c", "kill -STOP " + process.pid());
     }
 
+    void resumeProcess() {
+        runProgram("", "sh", "-c", "kill -CONT " + process.pid());
+    }
+
     /** Kills the server. */
     @Override
     public void close() {

@@ -7,72 +7,38 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.Configuration;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Metrics;
-import dev.zaffre.common.ZaffreException;
-import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.lookup.LookupService;
-import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.lookup.source.LookupRequest;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
-import dev.zaffre.plan.JoinType;
-import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.testing.NodeEndpoints;
 import dev.zaffre.testing.OperatorHarness;
 import io.lettuce.core.cluster.SlotHash;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a worker's lookup joins against real servers. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
-class RedisSourceTest {
-    private static final String TABLES = """
-            "tables": [
-              {"name": "profiles", "key_column": "id", "key_prefix": "p:", "columns": {
-                "id": "BIGINT", "name": "VARCHAR", "age": "tinyint", "spend": "DECIMAL(20, 2)", "score": "DOUBLE",
-                "active": "BOOLEAN", "born": "DATE", "seen": "TIMESTAMP", "photo": "VARBINARY"}},
-              {"name": "cities", "key_column": "code", "key_prefix": "", "columns": {"code": "VARCHAR", "zip": "INT"}}]
-            """;
-    private static final int SLOT_COUNT = 16_384;
-
-    private final List<RedisServer> servers = new ArrayList<>();
-
-    @TempDir
-    Path directory;
-
-    private RedisConfiguration configuration;
-    private LookupService service;
-
-    @AfterEach
-    void stopServers() {
-        service.close();
-        servers.forEach(RedisServer::close);
-    }
+class RedisSourceTest extends RedisSourceFixture {
+    private static final long MAX_IN_FLIGHT_BYTES = 64 << 20;
 
     @Test
     void parsesEveryTypeAndTellsAMissingFieldFromAMissingHash() throws IOException {
@@ -171,7 +137,7 @@ class RedisSourceTest {
         waitUntil("the client's classes are loaded", this::canLookUp);
         server.runCommands("CLIENT PAUSE 300");
         LookupRequest request = new LookupRequest(new Projection("profiles", Type.BIGINT, List.of()), 0, true);
-        try (RedisSource source = new RedisSource(configuration);
+        try (RedisSource source = new RedisSource(configuration, MAX_IN_FLIGHT_BYTES);
                 OperatorHarness harness = new OperatorHarness(16);
                 MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             Batch keys = harness.createBatch(List.of(Type.BIGINT), List.of(List.of(1L)));
@@ -295,39 +261,6 @@ class RedisSourceTest {
     }
 
     @Test
-    void aPrimaryThatIsUnawareOfATakeoverIsNotRead() throws IOException {
-        startCluster(1);
-        RedisServer former = servers.getFirst();
-        RedisServer replica = startClusterNode();
-        String replication = "CLUSTER REPLICATE " + former.runCommands("CLUSTER MYID");
-        waitUntil(
-                "the replica knows its primary",
-                () -> replica.runCommands(replication).contains("OK"));
-        waitUntil(
-                "the primary knows its replica",
-                () -> former.runCommands("CLUSTER NODES").contains("slave"));
-        startService("\"cluster\": true, \"endpoints\": [\"" + former.getUri() + "\"]", Map.of("lookup.timeout", "1s"));
-        waitUntil("a lookup succeeds", this::canLookUp);
-
-        // Both nodes drop PONG messages, which announce a takeover. A node sends no PING while one is unanswered.
-        servers.forEach(server ->
-                server.runCommands("CONFIG SET cluster-node-timeout 600000\nDEBUG DROP-CLUSTER-PACKET-FILTER 1"));
-        waitUntil(
-                "the replica awaits a PONG",
-                () -> !replica.runCommands("CLUSTER NODES").contains("master - 0 "));
-        replica.runCommands("CLUSTER FAILOVER TAKEOVER");
-
-        assertThat(servers).allMatch(server -> server.runCommands("ROLE").startsWith("master"));
-        former.runCommands("HSET p:1 age 1");
-        try {
-            assertThat(joinProfiles(List.of(1L), "age")).isEmpty();
-        } catch (ZaffreException e) {
-            // A new connection may adopt the topology of either node.
-            assertThat(e.getCode()).isEqualTo(ErrorCode.LOOKUP_FAILED);
-        }
-    }
-
-    @Test
     void aRemovedNodeDoesNotReplaceTheClusterInAnOutage() throws IOException {
         startCluster(1);
         RedisServer member = servers.getFirst();
@@ -353,11 +286,65 @@ class RedisSourceTest {
     }
 
     @Test
-    @ExpectedToFail("The size of a pipeline is estimated from earlier rows")
     void narrowRowsDoNotEnlargeThePipelinesOfWideRows() throws IOException {
         RedisServer server = startServerAndService();
         server.runCommands("EVAL \"for id = 100, 999 do redis.call('HSET', 'p:' .. id, 'name', 'x') end\" 0");
         assertWideRowsAreSentOnce(server);
+    }
+
+    @Test
+    void absentKeysDoNotListTheFieldsOfOtherHashes() throws IOException {
+        RedisServer server = startServerAndService();
+        server.runCommands("HSET p:100 age 1 undeclared x");
+
+        assertThat(joinProfiles(LongStream.range(0, 200).boxed().toList(), "age"))
+                .containsExactly(List.of(1L));
+        assertThat(server.runCommands("INFO commandstats")).contains("hmget").doesNotContain("hkeys", "hgetall");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+@read", "+hmget +hgetall"})
+    void wideHashesWithoutTheRequestedFieldsAreNotEvicted(String permissions) throws IOException {
+        assertRowsAreNotEvicted(
+                permissions,
+                200,
+                "for field = 1, 500 do redis.call('HSET', key, string.rep('x', 200) .. field, 1) end");
+    }
+
+    @Test
+    void wideRowsAfterNarrowOnesAreNotEvicted() throws IOException {
+        assertRowsAreNotEvicted("+@read", 24, "redis.call('HSET', key, 'name', string.rep('x', 1.5e6))");
+    }
+
+    @Test
+    @ExpectedToFail("Without HSTRLEN, the size of a row is unknown until it has been sent")
+    void wideRowsAreNotEvictedForAUserWhoMayNotMeasureThem() throws IOException {
+        assertRowsAreNotEvicted("+hmget +hgetall", 24, "redis.call('HSET', key, 'name', string.rep('x', 1.5e6))");
+    }
+
+    /** After narrow rows, reads {@code rowCount} hashes that {@code luaStatement} fills, with 4 MB in flight and 10 MB free. */
+    private void assertRowsAreNotEvicted(String permissions, int rowCount, String luaStatement) throws IOException {
+        RedisServer server = startServer("--maxmemory-policy", "allkeys-random");
+        server.runCommands("""
+                ACL SETUSER reader on >reader ~* %s
+                EVAL "for id = -1000, -1 do redis.call('HSET', 'p:' .. id, 'name', 'x') end" 0
+                EVAL "for id = 1, %d do local key = 'p:' .. id; %s end" 0
+                """.formatted(permissions, rowCount, luaStatement));
+        startService(
+                "\"endpoints\": [\"redis://reader:reader@127.0.0.1:" + server.port + "\"]",
+                Map.of("lookup.max_in_flight_bytes", "4MB"));
+        assertThat(joinProfiles(LongStream.range(-1000, 0).boxed().toList(), "name"))
+                .hasSize(1000);
+        long usedByteCount =
+                Long.parseLong(server.runCommands("INFO memory").replaceFirst("(?s).*used_memory:(\\d+).*", "$1"));
+        server.runCommands("CONFIG SET maxmemory " + (usedByteCount + (10 << 20)));
+
+        int joinedRowCount = joinProfiles(
+                        LongStream.rangeClosed(1, rowCount).boxed().toList(), "name")
+                .size();
+
+        assertThat(server.runCommands("INFO stats")).contains("evicted_keys:0");
+        assertThat(joinedRowCount).isEqualTo(rowCount);
     }
 
     /** A worker drops the replies beyond the budget of a request, and requests them again. */
@@ -381,7 +368,7 @@ class RedisSourceTest {
         startClusterService(servers.getFirst().getUri());
         waitUntil("the client's classes are loaded", this::canLookUp);
         LookupRequest request = new LookupRequest(new Projection("profiles", Type.BIGINT, List.of()), 0, true);
-        try (RedisSource source = new RedisSource(configuration);
+        try (RedisSource source = new RedisSource(configuration, MAX_IN_FLIGHT_BYTES);
                 OperatorHarness harness = new OperatorHarness(1);
                 MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             Batch keys = harness.createBatch(List.of(Type.BIGINT), List.of(List.of(1L)));
@@ -404,7 +391,7 @@ class RedisSourceTest {
         startCluster(1);
         startClusterService(servers.getFirst().getUri());
         waitUntil("the client's classes are loaded", this::canLookUp);
-        try (RedisConnector connector = new RedisConnector(configuration)) {
+        try (RedisConnector connector = new RedisConnector(configuration, MAX_IN_FLIGHT_BYTES)) {
             RedisConnector.Session session = connector.getConnection().join();
             servers.getFirst().pauseProcess();
 
@@ -470,7 +457,7 @@ class RedisSourceTest {
                         "EVAL \"for key = 1, 3 do redis.call('HSET', 'p:' .. key, 'name', string.rep('x', 3e6)) end\" 0");
         waitUntil("the client's classes are loaded", this::canLookUp);
         Projection projection = new Projection("profiles", Type.BIGINT, List.of(new Column("name", Type.VARCHAR)));
-        try (RedisSource source = new RedisSource(configuration);
+        try (RedisSource source = new RedisSource(configuration, MAX_IN_FLIGHT_BYTES);
                 OperatorHarness harness = new OperatorHarness(16);
                 MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             Batch keys = harness.createBatch(List.of(Type.BIGINT), List.of(List.of(1L), List.of(2L), List.of(3L)));
@@ -485,93 +472,5 @@ class RedisSourceTest {
         assertThat(joinProfiles(List.of(1L, 2L, 3L, 4L), "name"))
                 .extracting(row -> row.getFirst().toString().length())
                 .containsExactly(3_000_000, 3_000_000, 3_000_000);
-    }
-
-    private void startClusterService(String uri) throws IOException {
-        startService("\"cluster\": true, \"endpoints\": [\"" + uri + "\"]", Map.of("lookup.timeout", "25s"));
-    }
-
-    private void startCluster(int nodeCount) throws IOException {
-        for (int index = 0; index < nodeCount; index++) {
-            startClusterNode()
-                    .runCommands("CLUSTER ADDSLOTSRANGE %d %d"
-                            .formatted(SLOT_COUNT * index / nodeCount, SLOT_COUNT * (index + 1) / nodeCount - 1));
-        }
-        waitUntil(
-                "the cluster serves",
-                () -> servers.stream()
-                        .allMatch(server -> server.runCommands("CLUSTER INFO").contains("cluster_state:ok")));
-    }
-
-    private RedisServer startClusterNode() throws IOException {
-        int busPort = NodeEndpoints.findFreePort();
-        RedisServer server = startServer(
-                "--cluster-enabled", "yes", "--cluster-port", "" + busPort, "--enable-debug-command", "local");
-        if (servers.size() > 1) {
-            servers.getFirst().runCommands("CLUSTER MEET 127.0.0.1 " + server.port + " " + busPort);
-        }
-        return server;
-    }
-
-    private RedisServer startServer(String... options) throws IOException {
-        servers.add(new RedisServer(directory, options));
-        return servers.getLast();
-    }
-
-    private RedisServer startServerAndService() throws IOException {
-        RedisServer server = startServer();
-        startService("\"endpoints\": [\"" + server.getUri() + "\"]", Map.of());
-        return server;
-    }
-
-    private void startService(String fields, Map<String, String> settings) throws IOException {
-        configuration = RedisConfiguration.read(
-                Files.writeString(directory.resolve("redis.json"), "{" + fields + ", " + TABLES + "}"));
-        service = new LookupService(
-                new RedisSource(configuration),
-                new Configuration(settings),
-                new Metrics(),
-                new MemoryPool("worker.cache_limit", 64 << 20));
-    }
-
-    private boolean canLookUp() {
-        try {
-            return joinProfiles(List.of(0L), "name").isEmpty();
-        } catch (ZaffreException _) {
-            return false;
-        }
-    }
-
-    private void assertLookupFails(List<Long> keys, String columnName, String messagePart) {
-        assertThatThrownBy(() -> joinProfiles(keys, columnName))
-                .isInstanceOfSatisfying(
-                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.LOOKUP_FAILED))
-                .hasMessageContaining(messagePart)
-                .hasMessageNotContaining(RedisServer.PASSWORD);
-    }
-
-    private List<List<Object>> joinProfiles(List<Long> keys, String... columnNames) {
-        return runJoin(configuration.tables().getFirst(), Type.BIGINT, keys, columnNames);
-    }
-
-    /** Runs a new query with an inner join that emits {@code columnNames}. */
-    private List<List<Object>> runJoin(RedisTable table, Type keyType, List<?> keys, String... columnNames) {
-        List<Column> columns = Arrays.stream(columnNames)
-                .flatMap(name ->
-                        table.columns().stream().filter(column -> column.name().equals(name)))
-                .toList();
-        PlanNode input = new PlanNode.Values(List.of(keyType), List.of());
-        List<Integer> outputs = IntStream.range(0, columns.size()).boxed().toList();
-        PlanNode.LookupJoin join =
-                new PlanNode.LookupJoin(input, JoinType.INNER, table.name(), 0, columns, null, List.of(), outputs);
-        try (OperatorHarness harness = new OperatorHarness(1024)) {
-            OperatorFactory factory = service.createJoinFactory(join, LookupVersions.NONE, harness.getFragment());
-            try {
-                List<? extends List<?>> rows = keys.stream().map(List::of).toList();
-                return harness.run(OperatorHarness.createSource(List.of(keyType), rows), factory);
-            } finally {
-                factory.close();
-            }
-        }
     }
 }

@@ -1,0 +1,129 @@
+package dev.zaffre.lookup.redis;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisURI;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Promotes a replica of a Redis Cluster without the knowledge of its primary. */
+@EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
+class RedisTakeoverTest extends RedisSourceFixture {
+    @Test
+    void aPrimaryThatIsUnawareOfATakeoverIsNotRead() throws IOException {
+        startCluster(1);
+        RedisServer replica = startReplica();
+        connectToPrimary();
+
+        assertTakeoverIsNoticed(replica);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTakeoverByARestartedReplicaIsNoticed(boolean looksUpDuringRestart) throws IOException {
+        startCluster(1);
+        RedisServer replica = startReplica();
+        connectToPrimary();
+
+        replica.close();
+        if (looksUpDuringRestart) {
+            waitUntil("a lookup succeeds without the replica", this::canLookUp);
+        }
+        replica.start();
+        waitUntil(
+                "both nodes have received a PONG on a new link",
+                () -> servers.stream()
+                        .map(server -> server.runCommands("CLUSTER NODES"))
+                        .allMatch(nodes -> !nodes.contains("disconnected") && !isAwaitingPong(nodes)));
+
+        assertTakeoverIsNoticed(replica);
+    }
+
+    @Test
+    void aTakeoverByAReplicaThatJoinedLaterIsNoticed() throws IOException {
+        startCluster(1);
+        connectToPrimary();
+
+        assertTakeoverIsNoticed(startReplica());
+    }
+
+    @Test
+    void aSilentReplicaDelaysOneCallAndIsAskedAgainOnceItAnswers() throws IOException {
+        startCluster(1);
+        connectToPrimary();
+        RedisServer server = servers.getFirst();
+        try (RedisClient client = RedisClient.create()) {
+            ReplicaConnection replica = new ReplicaConnection(
+                    client,
+                    RedisURI.builder(RedisURI.create(server.getUri()))
+                            .withTimeout(Duration.ofSeconds(30))
+                            .build());
+            BooleanSupplier isAnswered = () ->
+                    replica.fetchView().handle((_, failure) -> failure == null).join();
+            waitUntil("the replica answers", isAnswered::getAsBoolean);
+            server.pauseProcess();
+
+            assertThat(isAnswered.getAsBoolean()).isFalse();
+            assertThat(replica.fetchView()).isCompletedExceptionally();
+
+            server.resumeProcess();
+            waitUntil("the replica answers again", isAnswered::getAsBoolean);
+        }
+    }
+
+    private RedisServer startReplica() throws IOException {
+        RedisServer primary = servers.getFirst();
+        RedisServer replica = startClusterNode();
+        String replication = "CLUSTER REPLICATE " + primary.runCommands("CLUSTER MYID");
+        waitUntil(
+                "the replica knows its primary",
+                () -> replica.runCommands(replication).contains("OK"));
+        waitUntil(
+                "the primary knows its replica",
+                () -> primary.runCommands("CLUSTER NODES").contains("slave"));
+        return replica;
+    }
+
+    private void connectToPrimary() throws IOException {
+        startService(
+                "\"cluster\": true, \"endpoints\": [\"" + servers.getFirst().getUri() + "\"]",
+                Map.of("lookup.timeout", "1s"));
+        waitUntil("a lookup succeeds", this::canLookUp);
+    }
+
+    /** The fifth field of CLUSTER NODES is the time of an unanswered PING, or 0. */
+    private static boolean isAwaitingPong(String nodes) {
+        return nodes.lines().anyMatch(line -> !line.contains("myself") && line.matches("(\\S+ ){4}[1-9].*"));
+    }
+
+    private void assertTakeoverIsNoticed(RedisServer replica) {
+        RedisServer former = servers.getFirst();
+        // Both nodes drop PONG messages, which announce a takeover. A node sends no PING while one is unanswered.
+        servers.forEach(server ->
+                server.runCommands("CONFIG SET cluster-node-timeout 600000\nDEBUG DROP-CLUSTER-PACKET-FILTER 1"));
+        waitUntil(
+                "both nodes await a PONG",
+                () -> servers.stream().allMatch(server -> isAwaitingPong(server.runCommands("CLUSTER NODES"))));
+        replica.runCommands("CLUSTER FAILOVER TAKEOVER");
+
+        assertThat(servers).allMatch(server -> server.runCommands("ROLE").startsWith("master"));
+        former.runCommands("HSET p:1 age 1");
+        try {
+            assertThat(joinProfiles(List.of(1L), "age")).isEmpty();
+        } catch (ZaffreException e) {
+            // A new connection may adopt the topology of either node.
+            assertThat(e.getCode()).isEqualTo(ErrorCode.LOOKUP_FAILED);
+        }
+    }
+}
