@@ -122,6 +122,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An interrupted `cluster start` with more workers could not be repeated](interrupted-start-archived-voters.md)
 - [An oversized Redis field failed the lookups of other queries](oversized-redis-field-stalled-other-queries.md)
 - [Arrays that drivers inline were refused](inlined-arrays.md)
+- [asyncpg could not compute with EXTRACT and a parameter](extract-parameter-described-as-bigint.md)
 - [Blocked queries delayed table changes](blocked-queries-delayed-changes.md)
 - [Bound values changed on their way to the planner](bound-values-changed.md)
 - [Checks that had become weaker](relaxed-checks.md)

@@ -23,4 +23,4 @@ make the result depend on the version that imported a table. A local result for 
 **`sold_at < coalesce(?, now())` ignores pgjdbc's offset in a session in UTC too.** The manuals of 72eaf68 and 4458f3c promise that.
 
 **Tests.** In `ParameterDifferentialTest`, these are expected to fail: `aLocalColumnIsComparedWithTheClockInTheClientZone`,
-`theClockAsTheDefaultOfAColumnIsReadAsAnInstant`, `anOffsetAppliesBesideTextWithOffsets` and `aColumnOfInstantsAtUtcIsALocalTime`.
+`aSeriesOfParametersIsComparedInTheClientZone`, `theClockAsTheDefaultOfAColumnIsReadAsAnInstant`, `anOffsetAppliesBesideTextWithOffsets` and `aColumnOfInstantsAtUtcIsALocalTime`.

@@ -100,9 +100,10 @@ final class PreparedStatement {
                 .columns();
         areParametersDescribed = true;
         // A smallint value is planned as an integer, which can widen a column, and a timestamptz can make one an
-        // instant.
+        // instant. Beside an extracted field, a numeric makes a BIGINT column a DECIMAL.
         return inferredIndexes.stream()
                         .anyMatch(index -> parameterOids.get(index) == PostgresType.INT2.getOid()
+                                || parameterOids.get(index) == PostgresType.NUMERIC.getOid()
                                 || parameterOids.get(index) == PostgresType.TIMESTAMPTZ.getOid())
                 ? runner.describeQuery(this, createNulls()).columns()
                 : columns;

@@ -296,6 +296,28 @@ class ParameterDifferentialTest extends ParameterDifferentialFixture {
                 .isEqualTo(describeColumn(server.getConnection(), sql + "(" + ZONED_SAMPLE + ") zoned"));
     }
 
+    @Test
+    @ExpectedToFail(value = "A series is compared with an instant in UTC", withExceptions = AssertionError.class)
+    void aSeriesOfParametersIsComparedInTheClientZone() throws SQLException {
+        aLocalParameterIsComparedWithTheClockInItsZone(
+                "INSTANT IN (SELECT * FROM generate_series(?::timestamp, ?::timestamp, INTERVAL '1 hour'))");
+    }
+
+    /** asyncpg relies on the description of a statement, which precedes the values. */
+    @ParameterizedTest
+    @ValueSource(strings = {"? - extract(year FROM sold_at)", "coalesce(extract(year FROM sold_at), ?)"})
+    void aColumnIsDescribedWithTheInferredParameterType(String expression) throws SQLException {
+        String sql = "SELECT " + expression + " FROM sample";
+        assertThat(describeColumn(connection, sql)).isEqualTo(describeColumn(server.getConnection(), sql));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The type of date_part depends on its field", withExceptions = AssertionError.class)
+    void aFieldParameterDoesNotChangeTheDescribedType() throws SQLException {
+        assertThat(describeColumn(connection, "SELECT date_part(?, sold_at) FROM sample"))
+                .isEqualTo(describeColumn(connection, "SELECT date_part('epoch', sold_at) FROM sample"));
+    }
+
     private static String describeColumn(Connection database, String sql) throws SQLException {
         try (PreparedStatement statement = database.prepareStatement(sql)) {
             return statement.getMetaData().getColumnTypeName(1);
