@@ -16,6 +16,15 @@ own `float8` error gives 50.99999999999999 months, the result here is still 51 m
 
 **Tests.** `ExpectedValueTest.castQuotientIsAnExactIntervalFactor`, and `quotientIsAnExactIntervalFactor`, which replaces the test of the refusal.
 
-**Open.** An independent test of this fix found that an unrelated `avg(ms) * sum(ms)` above 10^20 overflows in such a query, which the
-previous release answered. No fix was attempted. Giving only products 10 places was rejected: `w * n` would differ from `w` for `n = 1`, a wrong
-answer instead of an error. A fix must track which quotients meet those of the factor. `intervalFactorDoesNotOverflowOtherQuotients` is expected to fail.
+## Unrelated quotients overflowed
+
+An independent test of this fix found that an unrelated `avg(ms) * sum(ms)` above 10^20 overflowed in such a query, which the
+previous release answered.
+
+**Fix.** `FactorQuotients` connects the quotients that meet in an operation, a subquery or a set operation. Only those that are connected
+to a factor get 18 places. It costs one more pass over the tree of such a query.
+
+**Tests.** `intervalFactorDoesNotOverflowOtherQuotients`, and `quotientEqualsThatOfAnIntervalFactor` for what must stay equal.
+
+**Open.** The products of a connected quotient still overflow from 10^20. Giving only products 10 places was rejected: `w * n` would differ from
+`w` for `n = 1`, a wrong answer instead of an error. `intervalFactorDoesNotOverflowItsOwnProducts` is expected to fail.

@@ -217,11 +217,37 @@ class ExpectedValueTest {
     }
 
     @Test
-    @ExpectedToFail("A quotient in the factor of an interval leaves all quotients 20 integer digits")
     void intervalFactorDoesNotOverflowOtherQuotients() throws IOException {
         statementReturnsTrue(
                 "SELECT avg(n + 1700000000000) * sum(n + 1700000000000) > 0"
                         + " AND DATE '2024-01-01' + avg(n)::float8 * INTERVAL '1 day' > DATE '2024-01-01' FROM numbers WHERE n < 10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "w = v * 1",
+                "(n, w) = (n, v)",
+                "w::text = v::text",
+                "nullif(v, w) IS NULL",
+                "w IN (SELECT 2 / 7.0)",
+                "EXISTS (SELECT 1 WHERE w = n / 7.0)",
+                "(SELECT count(*) FROM (SELECT w UNION SELECT v) u) = 1",
+                "(SELECT count(*) FROM (SELECT w AS x) a JOIN (SELECT v AS x) b USING (x)) = 1",
+                "w = (SELECT avg(x / 6) FROM generate_series(1, 7) g(x))",
+                "w = (SELECT avg(x / 6) OVER () FROM generate_series(1, 7) g(x) LIMIT 1)"
+            })
+    void quotientEqualsThatOfAnIntervalFactor(String condition) throws IOException {
+        statementReturnsTrue("SELECT DATE '2026-01-01' + w * INTERVAL '1 week' = TIMESTAMP '2026-01-03' AND "
+                + condition + " FROM (SELECT n, n / 7.0 AS w, 2 * n / 14.0 AS v FROM generate_series(2, 2) g(n)) s");
+    }
+
+    @Test
+    @ExpectedToFail("The products of a quotient that is also the factor of an interval have 20 integer digits")
+    void intervalFactorDoesNotOverflowItsOwnProducts() throws IOException {
+        statementReturnsTrue(
+                "SELECT a * s > 0 AND DATE '2024-01-01' + a * INTERVAL '1 ms' > DATE '2024-01-01'"
+                        + " FROM (SELECT avg(n + 1700000000000) AS a, sum(n + 1700000000000) AS s FROM numbers WHERE n < 10) t");
     }
 
     @Test

@@ -78,7 +78,7 @@ final class AggregateBinder {
         List<Expression> results = new ArrayList<>();
         for (AggregateCall function : calls) {
             Operation.Aggregate operation = getOperation(function);
-            results.add(context.locateErrors(
+            results.add(context.bindOperation(
                     operation.lineNumber(), () -> bindFunction(operation, function, orderedAggregates)));
         }
         Relation rows = Relations.extend(input.relation(), arguments);

@@ -15,6 +15,7 @@ import dev.zaffre.sql.logical.Types;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -27,15 +28,26 @@ final class Arithmetic {
 
     private static final ScopedValue<Integer> QUOTIENT_SCALE = ScopedValue.newInstance();
 
+    private static final ScopedValue<Set<Integer>> EXTENDED_LINE_NUMBERS = ScopedValue.newInstance();
+
     private Arithmetic() {}
 
-    /** Runs {@code binding} with quotients that are precise enough for the microseconds of an interval. */
-    static <T> T extendQuotients(Supplier<T> binding) {
-        return ScopedValue.where(QUOTIENT_SCALE, EXTENDED_QUOTIENT_SCALE).call(binding::get);
+    /** Runs {@code binding} with the quotients at {@code lineNumbers} precise enough for the microseconds of an interval. */
+    static <T> T extendQuotients(Set<Integer> lineNumbers, Supplier<T> binding) {
+        return ScopedValue.where(EXTENDED_LINE_NUMBERS, lineNumbers).call(binding::get);
     }
 
     static boolean hasExtendedQuotients() {
-        return QUOTIENT_SCALE.isBound();
+        return EXTENDED_LINE_NUMBERS.isBound();
+    }
+
+    /** Returns {@code binding} with the scale of quotients that the operation at {@code lineNumber} has. */
+    static Supplier<Expression> withQuotientScale(int lineNumber, Supplier<Expression> binding) {
+        if (!hasExtendedQuotients()) {
+            return binding;
+        }
+        int scale = EXTENDED_LINE_NUMBERS.get().contains(lineNumber) ? EXTENDED_QUOTIENT_SCALE : MIN_QUOTIENT_SCALE;
+        return () -> ScopedValue.where(QUOTIENT_SCALE, scale).call(binding::get);
     }
 
     /** Returns whether {@code type} keeps the last digit of a quotient, and so its rounding error. */
@@ -52,7 +64,9 @@ final class Arithmetic {
                         && operand.value().type().scale() >= EXTENDED_QUOTIENT_SCALE)
                 .count();
         Expression product = multiply(left.value(), right.value());
-        if (!hasExtendedQuotients() || extendedCount == 0 || !product.type().isExactNumeric()) {
+        if (QUOTIENT_SCALE.orElse(MIN_QUOTIENT_SCALE) == MIN_QUOTIENT_SCALE
+                || extendedCount == 0
+                || !product.type().isExactNumeric()) {
             return product;
         }
         List<Expression> operands = Coercions.makeCompatible(left.value(), right.value());

@@ -145,6 +145,11 @@ final class BindContext {
         return column;
     }
 
+    /** Runs {@code step}, which binds the operator or function at {@code lineNumber}, with its scale of quotients. */
+    Expression bindOperation(int lineNumber, Supplier<Expression> step) {
+        return locateErrors(lineNumber, Arithmetic.withQuotientScale(lineNumber, step));
+    }
+
     /** Runs {@code step}, and adds the position of the token at {@code lineNumber} to the message of its error. */
     <T> T locateErrors(int lineNumber, Supplier<T> step) {
         try {

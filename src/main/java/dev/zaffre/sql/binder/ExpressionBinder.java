@@ -182,7 +182,7 @@ final class ExpressionBinder {
                         subqueries.guardQuery(bindSubquery(call), branchCondition, SubqueryGuard::guardScalar);
                 yield context.locateErrors(subquery.lineNumber(), () -> subqueries.bindScalar(query));
             }
-            case Operation.Named named -> context.locateErrors(named.lineNumber(), prepare(named, call));
+            case Operation.Named named -> context.bindOperation(named.lineNumber(), prepare(named, call));
             case Operation.MergedColumn column -> {
                 List<Expression> sides = bindAll(call.getOperands());
                 if (sides.getFirst().type().isInteger()

@@ -113,8 +113,8 @@ public final class RelationBinder {
             return bindQuery(context.restartWith(withCasts.get()));
         }
         if (context.hasQuotientFactor && !Arithmetic.hasExtendedQuotients()) {
-            // All quotients are extended, so that equal ones stay equal.
-            return Arithmetic.extendQuotients(() -> bindQuery(context.restartWith(query)));
+            return Arithmetic.extendQuotients(
+                    FactorQuotients.findLineNumbers(query.root()), () -> bindQuery(context.restartWith(query)));
         }
         Relations.checkSize(root.relation());
         return new LogicalQuery(

@@ -75,7 +75,7 @@ final class WindowBinder {
         for (RexNode call : calls) {
             Operation.Window window = (Operation.Window) requireNonNull(ExpressionBinder.findOperation(call));
             WindowFunctions function = new WindowFunctions(window.definition(), call, binder, windows);
-            Expression result = context.locateErrors(window.lineNumber(), function::bind);
+            Expression result = context.bindOperation(window.lineNumber(), function::bind);
             results.put(call, result);
             origins.recordWindow(call, result);
         }
