@@ -22,7 +22,10 @@ record SqlNode(Token token, String source, List<SqlNode> children) {
     /** Rewriting allocates up to 1.3 KB for each token. */
     private static final int MAX_TOKEN_COUNT = 30_000;
 
-    /** Drops the qualifier {@code pg_catalog}, and joins {@code information_schema.name} into one word. */
+    /**
+     * Drops the qualifier {@code pg_catalog}, and joins {@code information_schema.name} into one word. The token of a name that
+     * refers to a WITH query instead of a catalog relation gets a prefix.
+     */
     static List<SqlNode> parseNodes(String sql) {
         List<Token> tokens = Lexer.tokenize(sql);
         if (tokens.size() > MAX_TOKEN_COUNT) {
@@ -44,6 +47,8 @@ record SqlNode(Token token, String source, List<SqlNode> children) {
                 token = isView
                         ? new Token(Token.Kind.WORD, INFORMATION_SCHEMA + "." + member.text(), token.position())
                         : member;
+            } else if (SystemCatalog.isRelation(token) && isQueryName(token.text(), nodes, openLists)) {
+                token = new Token(token.kind(), "with." + token.text(), token.position());
             }
             if (token.isAnyOf(")", "]")) {
                 if (openLists.isEmpty()) {
@@ -72,6 +77,24 @@ record SqlNode(Token token, String source, List<SqlNode> children) {
             throw tokens.getLast().createSyntaxError();
         }
         return nodes;
+    }
+
+    /** Returns whether a WITH query is in scope as {@code name}. The last node of each of {@code openLists} is still open. */
+    private static boolean isQueryName(String name, List<SqlNode> nodes, Deque<List<SqlNode>> openLists) {
+        return definesQuery(name, nodes)
+                || openLists.stream().anyMatch(list -> definesQuery(name, list.subList(0, list.size() - 1)));
+    }
+
+    private static boolean definesQuery(String name, List<SqlNode> nodes) {
+        int index = 0;
+        while (matchesAt(nodes, index, index == 0 ? "with" : ",")) {
+            int bodyIndex = findIndex(nodes, findIndex(nodes, index, "as"), "(");
+            if (bodyIndex < nodes.size() && nodes.get(index + 1).token().text().equals(name)) {
+                return true;
+            }
+            index = bodyIndex + 1;
+        }
+        return false;
     }
 
     static boolean isSystemSchema(Token token) {

@@ -128,7 +128,7 @@ final class SystemCatalog {
     private void checkRelationExists(String text) {
         String name = text.replace("\"", "").toLowerCase(Locale.ROOT).replaceFirst("^public[.]", "");
         if (!name.matches("pg_.*|information_schema[.].*")
-                && tablesByOid.values().stream().noneMatch(table -> table.name().equals(name))) {
+                && tablesByOid.values().stream().noneMatch(table -> table.name().equalsIgnoreCase(name))) {
             throw SqlState.UNDEFINED_TABLE.createError("The relation '" + text + "' does not exist");
         }
     }

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Uses the stock JDBC driver and psql, as reporting tools and analysts do. */
@@ -60,6 +61,7 @@ class PostgresClientsTest {
     static void startCluster(@TempDir Path dataDirectory, @TempDir Path stateDirectory) throws IOException {
         new DatasetGenerator(new DatasetSpec(5, SALE_COUNT, 1_000, 1_000), Shard.WHOLE).generate(dataDirectory, 2);
         DuckDb.writeParquet(dataDirectory.resolve("notes/0.parquet"), "SELECT 'abcdefghi' || chr(0) || 'j' AS body");
+        DuckDb.writeParquet(dataDirectory.resolve("Orders/0.parquet"), "SELECT 1 AS id");
         cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of());
         url = cluster.getNode(TestCluster.COORDINATOR).getHttpUrl().replace("http:", "postgresql:")
                 + "/zaffre?user=ann";
@@ -389,6 +391,25 @@ class PostgresClientsTest {
                         runSql(
                                 "SELECT column_name FROM information_schema.columns WHERE table_name = 'store' ORDER BY ordinal_position"))
                 .isEqualTo(runSql("DESCRIBE store"));
+    }
+
+    @Test
+    void regclassFindsATableWithCapitalLetters() throws SQLException {
+        assertThat(runSql("SELECT relname FROM pg_class WHERE oid = '\"Orders\"'::regclass"))
+                .containsExactly("Orders");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH pg_type AS (SELECT 23 AS oid) SELECT pg_type.oid FROM pg_type",
+                "WITH a AS (SELECT 23), pg_index (x) AS (SELECT * FROM a) SELECT x FROM (SELECT x FROM pg_index) t",
+                "WITH pg_type AS (SELECT oid FROM pg_type WHERE typname = 'int4') SELECT oid FROM pg_type",
+                "WITH pg_type AS (SELECT 1) SELECT oid FROM pg_catalog.pg_type WHERE typname = 'int4'",
+                "SELECT oid FROM (WITH pg_type AS (SELECT 23 AS x) SELECT x FROM pg_type) t JOIN pg_type ON oid = x"
+            })
+    void aWithQueryHidesACatalogRelationInItsScope(String sql) throws SQLException {
+        assertThat(runSql(sql)).containsExactly("23");
     }
 
     private static void writeMessage(DataOutputStream output, String type, String text) throws IOException {
