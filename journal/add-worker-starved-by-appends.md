@@ -1,6 +1,6 @@
 # `add-worker` and `drain` never ended beside appends of several files
 
-**Found** as a lead of a code review, and confirmed by a test that appends before each commit.
+**Found** as a lead, and confirmed by an independent test of the operator's tools and by a test that appends before each commit.
 
 **Symptom.** `add-worker` of a drained worker was repeated for as long as the appends continued. So was a drain, if each append gave
 its worker a file.

@@ -226,8 +226,8 @@ public final class Reconciler {
         Map<Connection, @Nullable Instructions> groupResponses = new HashMap<>(responses);
         groupResponses
                 .keySet()
-                .removeIf(coordinator ->
-                        !catalog.isResponsive(coordinator.getPeer().nodeId()));
+                .removeIf(coordinator -> !coordinator.wasEstablished()
+                        || !catalog.isResponsive(coordinator.getPeer().nodeId()));
         if (groupResponses.size() == responses.size() && reporter.includesEveryCoordinator(responses.keySet())) {
             runStep(() -> deleteGarbage(applicable, responses.size()));
         }
