@@ -87,6 +87,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A scalar subquery could not read a query two levels out](scalar-subquery-two-levels-out.md)
 - [A second cluster was founded by accident](second-cluster-founded-by-accident.md)
 - [A short regular expression exhausted the heap](regex-size.md)
+- [A silent coordinator stopped the repair of copies](silent-coordinator-stopped-repairs.md)
 - [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
 - [A string filter made a lookup join UNSUPPORTED](string-filter-scanned-lookup-table.md)
 - [A subquery's alias hid the columns of an outer table](shadowed-table-alias.md)
@@ -112,11 +113,6 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)
 - [An append just after an unmount wrote below the mount point](append-after-unmount.md)
 - [An append of an earlier release was stored again after a drain](earlier-append-repeated-after-drain.md)
-- [A drain stopped a connected substitute with a file's last copy](drain-stopped-connected-substitute.md)
-- [A silent coordinator stopped the repair of copies](silent-coordinator-stopped-repairs.md)
-- [Two links to one file stored its rows twice](two-links-stored-rows-twice.md)
-- [`add-worker` and `drain` never ended beside appends of several files](add-worker-starved-by-appends.md)
-- [A warning blamed a table command that nobody had run](warning-blamed-a-table-command.md)
 - [An append with a hidden file was stored again after an upgrade](repeated-append-with-hidden-file.md)
 - [An import of many wide files ended its worker](many-wide-files-end-worker.md)
 - [An import omitted the extra file of an absent worker](absent-worker-extra-file-omitted.md)
