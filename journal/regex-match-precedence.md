@@ -12,5 +12,5 @@ operators now keeps their left association, without which `'a' || 1 + 2 || 3` wa
 
 **Tests.** `ExpectedValueTest.regexMatchAndConcatenationAssociateToTheLeft`, and `postgres/queries.sql`.
 
-**Checked and unchanged.** `'abc'::char` keeps its text, `\w` matches only ASCII, and `1.0 / 100000000000` is 0. They differ from PostgreSQL, but
-released manuals promise them: `char` is `VARCHAR`, patterns have RE2's syntax, and a quotient has 10 places.
+**Checked and unchanged.** `'abc'::char` keeps its text, and `1.0 / 100000000000` is 0. They differ from PostgreSQL, but
+released manuals promise them: `char` is `VARCHAR`, and a quotient has 10 places.

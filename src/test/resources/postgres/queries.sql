@@ -257,3 +257,14 @@ SELECT 1 + ('1' ~ '1')
 SELECT k, k > ALL (SELECT ln(x) FROM pairs WHERE y = k), k < ANY (SELECT 6 / x FROM pairs WHERE x > 1 AND y = k) FROM numbers
 SELECT k, CASE WHEN k <> 2 THEN k >= ALL (SELECT x / abs(y - 2) - 2 FROM pairs WHERE y = k AND x > 0) END FROM numbers
 SELECT k, CASE WHEN k > 1 THEN k = ANY (SELECT x - 1 FROM pairs WHERE y = k) END FROM numbers
+
+-- Classes of letters and spaces include those outside ASCII
+SELECT regexp_replace(s, '\W', '#', 'g'), regexp_replace(s, '\w+', '#', 'g'), regexp_replace(s, '[\W_]', '#', 'g'), regexp_replace(s, '[^\w\s]', '#', 'g'), regexp_replace(s, '[\w.-]+', '#', 'g'), regexp_replace(s, '\s+', '#', 'g'), regexp_replace(s, '\S+', '#', 'g') FROM (SELECT 'Straße_1, Éa-Жя ιΙ [日本] \w €' || chr(12288) || k AS s FROM numbers) t
+SELECT regexp_replace(s, '[[:alpha:]]', '#', 'g'), regexp_replace(s, '[^[:alnum:]]', '#', 'g'), regexp_replace(s, '[[:space:][:digit:]]', '#', 'g'), regexp_replace(s, '[]\w]', '#', 'g'), regexp_replace(s, '[^]\W]', '#', 'g'), regexp_replace(s, '\\w|\[\w', '#', 'g'), regexp_replace(s, '[[\s]', '#', 'g'), regexp_replace(s, '[[:upper:]]', '#', 'g'), regexp_replace(s, '[[:lower:]]', '#', 'g') FROM (SELECT 'Straße_1, Éa-Жя ιΙ [日本] \w €' || chr(12288) || k AS s FROM numbers) t
+SELECT regexp_replace(s, '\W', '#', 'gi'), regexp_replace(s, '\w+', '#', 'gi'), regexp_replace(s, '[\W_]', '#', 'gi'), regexp_replace(s, '[^\w\s]', '#', 'gi'), regexp_replace(s, '[\w.-]+', '#', 'gi'), regexp_replace(s, '\s+', '#', 'gi'), regexp_replace(s, '\S+', '#', 'gi') FROM (SELECT 'Straße_1, Éa-Жя ιΙ [日本] \w €' || chr(12288) || k AS s FROM numbers) t
+SELECT regexp_replace(s, '[[:alpha:]]', '#', 'gi'), regexp_replace(s, '[^[:alnum:]]', '#', 'gi'), regexp_replace(s, '[[:space:][:digit:]]', '#', 'gi'), regexp_replace(s, '[]\w]', '#', 'gi'), regexp_replace(s, '[^]\W]', '#', 'gi'), regexp_replace(s, '\\w|\[\w', '#', 'gi'), regexp_replace(s, '[[\s]', '#', 'gi') FROM (SELECT 'Straße_1, Éa-Жя ιΙ [日本] \w €' || chr(12288) || k AS s FROM numbers) t
+
+-- Spellings of row counts and timestamp types
+SELECT k FROM numbers ORDER BY k OFFSET (1) ROWS FETCH FIRST (2) ROWS ONLY
+SELECT k FROM (SELECT k FROM numbers ORDER BY k LIMIT (2) OFFSET (1)) t
+SELECT CAST('2026-01-01 10:00:00.6' AS TIMESTAMP(0) WITHOUT TIME ZONE)::text, extract(second FROM '2026-01-01 10:00:00.66+00'::timestamp(1) with time zone)

@@ -14,6 +14,7 @@ public final class PatternSyntax {
         for (char letter = 0x1C80; letter <= 0x1C88; letter++) {
             UnicodeTables.CASE_ORBIT[letter] = letter;
         }
+        UnicodeClasses.replaceAsciiClasses();
     }
 
     private final String text;

@@ -251,6 +251,12 @@ class ExpectedValueTest {
     }
 
     @Test
+    @ExpectedToFail("A constant text is taken for a literal without a type, and so for bytes")
+    void constantTextConcatenatedWithBytesIsAText() throws IOException {
+        statementReturnsTrue("SELECT length('a'::text || 'b'::bytea) = 5");
+    }
+
+    @Test
     void regexMatchAndConcatenationAssociateToTheLeft() throws IOException {
         statementReturnsTrue("SELECT ('abc' ~ 'a' || 'b')::text = 'trueb'");
     }

@@ -104,7 +104,9 @@ final class Placeholders {
         int arrayEndIndex = findArrayEnd(tokens, tokenIndex);
         int length =
                 token.position().sql().charAt(offset) == '?' ? 1 : token.text().length();
-        boolean isRowCount = tokens.get(tokenIndex - 1).isAnyOf("limit", "offset", "first", "next");
+        int keywordIndex =
+                tokenIndex - (tokenIndex > 1 && tokens.get(tokenIndex - 1).is("(") ? 2 : 1);
+        boolean isRowCount = tokens.get(keywordIndex).isAnyOf("limit", "offset", "first", "next");
         int endOffset = arrayEndIndex < 0
                 ? offset + length
                 : tokens.get(arrayEndIndex).position().offset();

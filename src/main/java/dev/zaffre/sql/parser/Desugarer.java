@@ -83,8 +83,30 @@ final class Desugarer {
             rewriteAliasedJoin(index);
         } else if (token.isAnyOf("order", "limit", "offset", "fetch") && !isName(index)) {
             rewriteOrderedQuery(index);
+        } else if (isParenthesizedRowCount(index)) {
+            replace(index + 2, 1, "");
+            replace(index, 1, "");
+        } else if (matches(index, List.of("timestamp", "(")) && matches(index + 5, List.of("time", "zone"))) {
+            rewriteZoneSuffix(index);
         } else if (token.isAnyOf("select", "with") && get(index - 1).is("(")) {
             rewritePartitionSubquery(index - 1);
+        }
+    }
+
+    private boolean isParenthesizedRowCount(int index) {
+        return get(index).is("(")
+                && get(index + 2).is(")")
+                && (get(index + 1).kind() == Token.Kind.NUMBER || get(index + 1).kind() == Token.Kind.PARAMETER)
+                && (get(index - 1).isAnyOf("limit", "offset")
+                        || (get(index - 1).isAnyOf("first", "next")
+                                && get(index - 2).is("fetch")));
+    }
+
+    /** Rewrites {@code timestamp(p) with time zone} or {@code timestamp(p) without time zone} at {@code index}. */
+    private void rewriteZoneSuffix(int index) {
+        if (get(index + 4).isAnyOf("with", "without")) {
+            replace(index, 1, get(index + 4).is("with") ? "timestamptz" : "timestamp");
+            replace(index + 4, 3, "");
         }
     }
 

@@ -332,6 +332,17 @@ class PostgresClientsTest {
     }
 
     @Test
+    void rowCountsMayBeCastParametersInParentheses() throws SQLException {
+        try (var statement = connection.prepareStatement("""
+                SELECT n FROM generate_series(1, 9) g(n) ORDER BY n
+                OFFSET (?::INTEGER) ROWS FETCH FIRST (?::INTEGER) ROWS ONLY""")) {
+            statement.setInt(1, 3);
+            statement.setInt(2, 2);
+            assertThat(readColumn(statement.executeQuery(), 1)).containsExactly("4", "5");
+        }
+    }
+
+    @Test
     void jdbcMetadataListsTheTables() throws SQLException {
         DatabaseMetaData metadata = connection.getMetaData();
         assertThat(readColumn(metadata.getCatalogs(), 1)).containsExactly("zaffre");

@@ -22,7 +22,8 @@ final class RegexPattern {
     private static final long BYTES_PER_THREAD_AND_GROUP = 8;
 
     /** The parser copies the table of a Unicode class, and folds the case of a range one code point at a time. */
-    private static final Pattern WIDE_CLASS = Pattern.compile("\\\\[pP]|-(?:[^\\x00-\\x{7ff}]|\\\\x\\{)");
+    private static final Pattern WIDE_CLASS =
+            Pattern.compile("\\\\[pPwW]|\\[:\\^?(?:alpha|alnum|word|upper|lower):]|-(?:[^\\x00-\\x{7ff}]|\\\\x\\{)");
 
     private static final int MAX_WIDE_CLASS_COUNT = 2_000;
     private static final long BYTES_PER_UNICODE_CLASS = 12 << 10;
