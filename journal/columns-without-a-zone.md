@@ -5,7 +5,7 @@
 **A time without a zone meets an instant in UTC**, as in `sold_at < now()`; PostgreSQL uses the JVM's zone. Take two programs in New York that
 send this statement. One has local times in the column, and was written for PostgreSQL. The other has instants in it, and follows the manual of
 72eaf68, which promises UTC. The server sees the same bytes from both, so no answer is right for both, and a refusal breaks the second. The same
-holds for a parameter that is bound in UTC, for the day or hour of an instant, and for an aggregate or a series of parameters, which was not attempted.
+holds for a parameter that is bound in UTC, and for the day or hour of an instant.
 
 **`getTimestamp` shifts the `now()` rows of `coalesce(column, now())`.** A result column has one type. As a `timestamptz`, the column's rows need
 the choice above. As a `timestamp` with the clock in the JVM's zone, it is wrong for a reader with a `Calendar` in UTC, who is right today, and
@@ -23,4 +23,4 @@ make the result depend on the version that imported a table. A local result for 
 **`sold_at < coalesce(?, now())` ignores pgjdbc's offset in a session in UTC too.** The manuals of 72eaf68 and 4458f3c promise that.
 
 **Tests.** In `ParameterDifferentialTest`, these are expected to fail: `aLocalColumnIsComparedWithTheClockInTheClientZone`,
-`aSeriesOfParametersIsComparedInTheClientZone`, `theClockAsTheDefaultOfAColumnIsReadAsAnInstant`, `anOffsetAppliesBesideTextWithOffsets` and `aColumnOfInstantsAtUtcIsALocalTime`.
+`theClockAsTheDefaultOfAColumnIsReadAsAnInstant`, `anOffsetAppliesBesideTextWithOffsets` and `aColumnOfInstantsAtUtcIsALocalTime`.

@@ -7,9 +7,10 @@ described as `bigint`, and executed as `numeric`.
 
 **Fix.** A statement with an inferred `numeric` parameter is described again with that type.
 
-**Open.** `date_part($1, time)` is described as `bigint`, and fails in the same way for `second`, `milliseconds` and `epoch`, unless it is cast.
-Only a fractional type for every field would avoid that. It would change the documented type for programs that bind `year`, so it was not built.
+**`date_part($1, time)`** was described as `bigint`, and failed in the same way for `second`, `milliseconds` and `epoch`. In a statement that is
+described without values, it is now `numeric` for every field. No released version could describe it, and other statements keep `BIGINT`.
 
 **Cost.** Describing such a statement plans it twice; not measured.
 
-**Tests.** `ParameterDifferentialTest.aColumnIsDescribedWithTheInferredParameterType`. `aFieldParameterDoesNotChangeTheDescribedType` is expected to fail.
+**Tests.** `ParameterDifferentialTest.aColumnIsDescribedWithTheInferredParameterType`. For `date_part`, `InferredTypeDifferentialTest.aFieldParameterDoesNotChangeTheDescribedType`
+and `aDescribedStatementHasOneTypeForAllFields`.

@@ -86,7 +86,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
         channel.pipeline().addLast(decoder, handshake);
     }
 
-    /** Closes each session when its responses are sent, and returns a future that completes when all are closed. */
+    /** Closes each session when its responses are sent and its work has ended, and returns a future that completes when all are closed. */
     public CompletableFuture<?> drainConnections() {
         CompletableFuture<Void> completion = new CompletableFuture<>();
         var _ = sessionChannels.newCloseFuture().addListener(_ -> completion.complete(null));

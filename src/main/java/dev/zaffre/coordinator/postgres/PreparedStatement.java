@@ -61,6 +61,7 @@ final class PreparedStatement {
     private ZoneId inferredZone = ZoneOffset.UTC;
 
     private boolean areParametersDescribed;
+    private boolean isDescribedWithoutValues;
     private DescribedColumns describedColumns = DescribedColumns.of(List.of());
 
     PreparedStatement(Command command, List<Integer> declaredOids, int textLength) {
@@ -96,6 +97,7 @@ final class PreparedStatement {
     /** Gives each parameter without a declared type that of its context, and returns the query's columns. */
     List<Column> describeQuery(QueryRunner runner) {
         clearInferredTypes();
+        isDescribedWithoutValues = true;
         List<Column> columns = inferTypes(IntStream.range(0, parameterOids.size()), createNulls(), runner)
                 .columns();
         areParametersDescribed = true;
@@ -179,7 +181,7 @@ final class PreparedStatement {
                 values.set(index, new Literal(type.getParameterType(), null));
             }
         }
-        return new ClientOffsets(clientZone.getId(), offsetsByIndex, clientTimeIndexes);
+        return new ClientOffsets(clientZone.getId(), offsetsByIndex, clientTimeIndexes, isDescribedWithoutValues);
     }
 
     /** With parameters, a column's scale can depend on their values, and pgjdbc rounds to a scale that it was told. */

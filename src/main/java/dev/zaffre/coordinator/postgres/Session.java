@@ -88,6 +88,11 @@ final class Session implements AutoCloseable {
         return objects.getByteCount();
     }
 
+    /** Returns whether the client has yet to end a transaction or to close a cursor. */
+    boolean hasOpenWork() {
+        return transaction.getStatus() != TransactionStatus.IDLE || objects.hasPortals();
+    }
+
     void reportFatalError(Throwable cause) {
         writer.writeError("FATAL", PostgresException.from(cause));
     }

@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class SessionHandler extends ChannelDuplexHandler {
-    /** A user event that closes the connection as soon as every received message has been answered. */
+    /** A user event that closes the connection as soon as every message is answered, and no transaction or cursor is open. */
     record ShutdownEvent() {}
 
     /** Reading pauses while the queued messages take more. */
@@ -127,7 +127,7 @@ final class SessionHandler extends ChannelDuplexHandler {
     }
 
     private void closeIfDrained(ChannelHandlerContext context) {
-        if (isShuttingDown && !isRunning && queuedTasks.isEmpty() && unsentByteCount == 0) {
+        if (isShuttingDown && !isRunning && queuedTasks.isEmpty() && unsentByteCount == 0 && !session.hasOpenWork()) {
             context.close();
         }
     }

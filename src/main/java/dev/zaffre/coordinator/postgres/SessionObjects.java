@@ -72,6 +72,10 @@ final class SessionObjects implements AutoCloseable {
                         () -> SqlState.INVALID_CURSOR_NAME.createError("The cursor '" + name + "' does not exist"));
     }
 
+    boolean hasPortals() {
+        return !portalsByName.isEmpty();
+    }
+
     void closePortal(String name) {
         Portal portal = portalsByName.remove(name);
         if (portal != null) {

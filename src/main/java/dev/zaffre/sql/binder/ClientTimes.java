@@ -57,6 +57,31 @@ final class ClientTimes {
                 .ifPresent(constant -> constantsByTime.put(value, value instanceof Literal ? value : constant));
     }
 
+    /** Tracks the {@code result} of an aggregate or window function if it is selected from a tracked argument. */
+    void recordSelection(Expression result, List<TrackedValue> arguments) {
+        arguments.stream()
+                .filter(argument -> argument.value().type().equals(result.type()))
+                .findFirst()
+                .filter(this::isClientTime)
+                .filter(_ -> arguments.stream().noneMatch(this::isInstantInAllRows))
+                .ifPresent(argument -> recordSource(result, argument.value()));
+    }
+
+    /** Tracks the {@code output} of a set operation or of VALUES if all of its {@code sources} are tracked. */
+    void recordUnion(ColumnReference output, List<TrackedValue> sources) {
+        if (sources.stream().allMatch(this::isClientTime)) {
+            recordSource(output, sources.getFirst().value());
+        }
+    }
+
+    /** Returns {@code values}, which are the {@code bounds} of a series, with the end in the zone of the start. */
+    List<Expression> convertBounds(List<Expression> values, List<TrackedValue> bounds) {
+        if (isClientTime(bounds.getFirst()) && isInstantInAllRows(bounds.getLast())) {
+            return List.of(values.getFirst(), applyZone(ScalarFunction.TO_LOCAL_TIME, values.getLast()));
+        }
+        return isInstantInAllRows(bounds.getFirst()) ? convertOperands(values, bounds) : values;
+    }
+
     /** Converts {@code values}, the leading ones of {@code operands}, for a comparison of the first operand with the others. */
     List<Expression> convertOperands(List<Expression> values, List<TrackedValue> operands) {
         if (constantsByTime.isEmpty() || operands.size() < Math.max(2, values.size())) {
@@ -100,12 +125,13 @@ final class ClientTimes {
         return convertRows(List.of(row), trackedRows).getFirst();
     }
 
-    /** Returns the time that {@code node} casts, truncates or shifts. */
+    /** Returns the time that {@code node} casts, truncates or shifts, or with which its series starts. */
     private static Optional<RexNode> findSource(RexNode node) {
         List<RexNode> operands = ExpressionBinder.getOperands(node);
         return switch (ExpressionBinder.findOperation(node)) {
             case Operation.Cast cast
             when cast.target().name().matches("timestamp(tz)?") -> Optional.of(operands.getFirst());
+            case Operation.Named named when named.name().equals(Operation.SERIES) -> Optional.of(operands.getFirst());
             case Operation.Named named when named.name().equals("date_trunc") -> Optional.of(operands.getLast());
             case Operation.Named named
             when named.name().matches("[+-]") && operands.stream().anyMatch(ExpressionBinder::isInterval) ->
@@ -117,11 +143,12 @@ final class ClientTimes {
     }
 
     private Expression convertToUtc(Expression time) {
+        return applyZone(ScalarFunction.FROM_LOCAL_TIME, time);
+    }
+
+    private Expression applyZone(ScalarFunction conversion, Expression time) {
         return Scalars.call(
-                ScalarFunction.FROM_LOCAL_TIME,
-                Type.TIMESTAMP,
-                time,
-                Scalars.toLiteral(getOffsets().zoneId()));
+                conversion, Type.TIMESTAMP, time, Scalars.toLiteral(getOffsets().zoneId()));
     }
 
     /** Adds the offset of the client's zone at {@code clientTime} to the rows in which {@code operand} is an instant. */

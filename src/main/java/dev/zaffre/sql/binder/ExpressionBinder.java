@@ -14,7 +14,6 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanningBudget;
-import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.binder.TrackedValue.Origin;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relations;
@@ -62,6 +61,7 @@ final class ExpressionBinder {
     /** A DECIMAL with a larger scale may be a rounded quotient. */
     private static final int MAX_EXACT_FACTOR_SCALE = 9;
 
+    final ParameterPeers parameterPeers;
     private final BindContext context;
     private final List<ColumnReference> fields;
     private final SubqueryBinder subqueries;
@@ -90,6 +90,7 @@ final class ExpressionBinder {
         this.context = context;
         this.fields = fields;
         this.localTimeParameters = new LocalTimeParameters(context, origins);
+        this.parameterPeers = new ParameterPeers(context, origins, fields);
         this.subqueries = new SubqueryBinder(context, inputs);
     }
 
@@ -182,12 +183,14 @@ final class ExpressionBinder {
                         subqueries.guardQuery(bindSubquery(call), branchCondition, SubqueryGuard::guardScalar);
                 yield context.locateErrors(subquery.lineNumber(), () -> subqueries.bindScalar(query));
             }
-            case Operation.Named named -> context.bindOperation(named.lineNumber(), prepare(named, call));
+            case Operation.Named named ->
+                parameterPeers.widenField(
+                        named.name(), call, context.bindOperation(named.lineNumber(), prepare(named, call)));
             case Operation.MergedColumn column -> {
                 List<Expression> sides = bindAll(call.getOperands());
                 if (sides.getFirst().type().isInteger()
-                        && hasExtractedField(call.getOperands())
-                        && !hasExtractedField(call.getOperands().subList(0, 1))) {
+                        && parameterPeers.hasExtractedField(call.getOperands())
+                        && !parameterPeers.hasExtractedField(call.getOperands().subList(0, 1))) {
                     context.mergedColumnTypes.put(column, new TypeName(ExtractedFields.TYPE_NAME, List.of()));
                 }
                 Casts.findMergedType(sides.getFirst().type(), sides.getLast().type())
@@ -248,19 +251,21 @@ final class ExpressionBinder {
                     trackRow(operands.getFirst()),
                     query.fields().stream().map(context::trackColumn).toList());
             localTimeParameters.recordRowComparison(trackedRows);
+            parameterPeers.recordSubquery(row, query.fields());
             return () -> subqueries.bindQuantified(
                     localComparison == null
                             ? context.clientTimes.convertFirstRow(row, trackedRows)
                             : row.stream().map(localComparison::rejectAmbiguity).toList(),
                     quantified.group(1),
                     quantified.group(2).equals("all"),
-                    convertFields(query, row));
+                    convertFields(query, row, trackedRows));
         }
         if (!operands.isEmpty() && hasName(operands.getFirst(), "row")) {
             List<List<Expression>> rows = operands.stream().map(this::bindRow).toList();
             List<List<TrackedValue>> trackedRows =
                     operands.stream().map(this::trackRow).toList();
             localTimeParameters.recordRowComparison(trackedRows);
+            parameterPeers.recordRows(operands);
             return () -> compareRows(
                     name,
                     localComparison == null
@@ -283,7 +288,7 @@ final class ExpressionBinder {
         suggestParameterTypes(operands, index -> new ParameterTypes(context.columns).deriveType(name, values, index));
         if (!context.source.parameters().isEmpty()
                 && ParameterTypes.isIntegerDivision(name, values)
-                && !hasExtractedField(operands)) {
+                && !parameterPeers.hasExtractedField(operands)) {
             suggestParameterTypes(
                     ParameterTypes.findNumericTerms(call).toList(), _ -> Optional.of(ParameterTypes.DIVIDED_NUMBER));
         }
@@ -296,15 +301,18 @@ final class ExpressionBinder {
             case "current_date" -> cast(readLocalClock(), Type.DATE);
             case Operation.ROW_KEY -> Functions.encodeRow(values);
             case "row" -> throw createUnsupportedError("Row values are supported only in comparisons and IN");
-            case "in", "not in" ->
-                Operators.bind(name, hasName(call, name) ? values : Operators.widenArrayComparand(values));
+            case "in", "not in" -> {
+                ParameterPeers.recordList(values);
+                yield Operators.bind(name, hasName(call, name) ? values : Operators.widenArrayComparand(values));
+            }
             case "*" -> Arithmetic.multiplyQuotients(trackNode(operands.getFirst()), trackNode(operands.getLast()));
             case "/" -> bindDivision(operands, values);
             case "date_add" -> {
                 operands.forEach(this::recordFactor);
                 yield Operators.bind(name, values);
             }
-            default -> Operators.bind(name, values);
+            default ->
+                Operators.bind(name, name.contains("between ") ? parameterPeers.adaptBounds(operands, values) : values);
         };
     }
 
@@ -313,12 +321,16 @@ final class ExpressionBinder {
     }
 
     /** Converts the fields of {@code query} for their comparison with {@code row}. A UUID parameter is a string. */
-    private BoundRelation convertFields(BoundRelation query, List<Expression> row) {
+    private BoundRelation convertFields(
+            BoundRelation query, List<Expression> row, List<List<TrackedValue>> trackedRows) {
+        List<Expression> zonedFields = context.clientTimes
+                .convertRows(List.of(row, List.copyOf(query.fields())), trackedRows)
+                .getLast();
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> convertedFields = new ArrayList<>(query.fields());
         for (int index = 0; index < Math.min(row.size(), convertedFields.size()); index++) {
             ColumnReference field = convertedFields.get(index);
-            Expression value = field;
+            Expression value = zonedFields.get(index);
             if (row.get(index).type().equals(Type.UUID)
                     && context.columns.findDefinition(field) instanceof Literal literal
                     && Coercions.isUntyped(literal)) {
@@ -340,12 +352,8 @@ final class ExpressionBinder {
         return origins.listValues(hasName(node, "row") ? getOperands(node) : List.of(node));
     }
 
-    private boolean hasExtractedField(List<RexNode> operands) {
-        return operands.stream().anyMatch(operand -> context.extractedFields.contains(operand, fields));
-    }
-
     private Expression bindDivision(List<RexNode> operands, List<Expression> values) {
-        boolean keepsFraction = hasExtractedField(operands);
+        boolean keepsFraction = parameterPeers.hasExtractedField(operands);
         return Operators.bind(
                 "/",
                 values.stream()
@@ -360,6 +368,9 @@ final class ExpressionBinder {
                 isCase || name.equals("coalesce") ? bindBranches(isCase, operands) : bindAll(operands);
         boolean isComparison = ParameterTypes.isComparison(name) || name.equals("-");
         if (!ParameterContexts.isRecording()) {
+            if (name.equals(Operation.SERIES)) {
+                return context.clientTimes.convertBounds(values, origins.listValues(operands));
+            }
             return isComparison && localComparison == null
                     ? context.clientTimes.convertOperands(values, origins.listValues(operands))
                     : values;
@@ -374,9 +385,7 @@ final class ExpressionBinder {
         } else {
             localTimeParameters.recordUnification(trackedValues);
         }
-        if (ParameterTypes.unifiesOperands(name) && hasExtractedField(operands)) {
-            values.forEach(value -> ParameterContexts.recordCoercion(value, Type.decimal(1, 0)));
-        }
+        parameterPeers.recordOperands(name, operands, values);
         return values;
     }
 
@@ -385,8 +394,8 @@ final class ExpressionBinder {
         List<Expression> values = new ArrayList<>();
         for (RexNode operand : operands) {
             if (containsSubquery(operand)) {
-                branchCondition =
-                        Scalars.choose(enclosingCondition, testReachesNextOperand(isCase, values), Scalars.FALSE);
+                branchCondition = Scalars.choose(
+                        enclosingCondition, SubqueryGuard.testReachesNextOperand(isCase, values), Scalars.FALSE);
             }
             Expression value = bind(operand);
             boolean isCondition = isCase && values.size() % 2 == 0 && values.size() < operands.size() - 1;
@@ -398,19 +407,6 @@ final class ExpressionBinder {
         }
         branchCondition = enclosingCondition;
         return values;
-    }
-
-    /** Returns whether a row evaluates the operand of CASE or COALESCE that follows {@code earlierOperands}. */
-    private static Expression testReachesNextOperand(boolean isCase, List<Expression> earlierOperands) {
-        int count = earlierOperands.size();
-        List<Expression> arguments = new ArrayList<>();
-        for (int index = 0; index < count; index += isCase ? 2 : 1) {
-            Expression operand = earlierOperands.get(index);
-            arguments.add(isCase ? Operators.toBoolean(operand) : Scalars.test(ScalarFunction.IS_NOT_NULL, operand));
-            arguments.add(Literal.of(Type.BOOLEAN, isCase && index == count - 1));
-        }
-        arguments.add(Literal.of(Type.BOOLEAN, !isCase || count % 2 == 0));
-        return count == 0 ? TRUE : Scalars.call(ScalarFunction.CASE, Type.BOOLEAN, arguments);
     }
 
     private void suggestParameterTypes(List<RexNode> operands, IntFunction<Optional<ParameterType>> typeOfOperand) {
@@ -453,7 +449,7 @@ final class ExpressionBinder {
         List<Expression> terms = bindOperands("-", getOperands(operands.getLast()));
         if (terms.stream().allMatch(term -> Types.isTemporal(term.type()) || Coercions.isUntyped(term))) {
             return () -> Interval.subtract(terms.getFirst(), terms.getLast())
-                    .extractField(Functions.requireConstantText(field, "A date or time field"));
+                    .extractField(Functions.requireConstantText(field, "A date or time field", "day"));
         }
         return () -> Functions.bind(name, List.of(field, Operators.bind("-", terms)));
     }

@@ -103,7 +103,7 @@ record ParameterTypes(ColumnRegistry columns) {
     }
 
     /** The operands of CASE are pairs of a condition and a result, and then the result of ELSE. */
-    private static List<Integer> listResultIndexes(int operandCount) {
+    static List<Integer> listResultIndexes(int operandCount) {
         return IntStream.range(0, operandCount)
                 .filter(index -> index % 2 == 1 || index == operandCount - 1)
                 .boxed()

@@ -224,6 +224,7 @@ public final class RelationBinder {
                 copies.put(fields.getLast(), result);
             }
             context.originsByColumn.put(fields.getLast(), origins);
+            context.clientTimes.recordSelection(fields.getLast(), Lists.transform(call.getArgList(), inputs::get));
         }
         return new BoundRelation(Relations.extend(groups.relation(), copies), fields);
     }
@@ -353,6 +354,7 @@ public final class RelationBinder {
         sourcesByField.forEach(new LocalTimeParameters(context, new ValueOrigins(context))::recordUnification);
         BoundRelation result = combineInputs(operation, inputs);
         inputs.forEach(input -> context.extractedFields.addCopies(input.fields(), result.fields()));
+        Streams.forEachPair(result.fields().stream(), sourcesByField.stream(), context.clientTimes::recordUnion);
         Streams.forEachPair(
                 sourcesByField.stream(),
                 result.fields().stream(),

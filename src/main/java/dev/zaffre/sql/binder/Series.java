@@ -52,6 +52,7 @@ final class Series {
         } else {
             Expression start = Coercions.requireNumber(bounds.getFirst());
             Expression step = operands.size() == 3 ? binder.bind(operands.getLast()) : toLiteral(1);
+            binder.parameterPeers.recordNodes(operands);
             computeElement = index -> Arithmetic.add(start, Arithmetic.multiply(step, index));
         }
 

@@ -34,9 +34,8 @@ record SetOperations(BindContext context) {
     BoundRelation unionAll(List<BoundRelation> inputs) {
         List<ColumnReference> outputs = IntStream.range(
                         0, inputs.getFirst().fields().size())
-                .mapToObj(index -> createOutput(inputs.stream()
-                        .map(input -> exposeUntyped(input.fields().get(index)))
-                        .toList()))
+                .mapToObj(index -> createOutput(
+                        inputs.stream().map(input -> input.fields().get(index)).toList()))
                 .toList();
         List<Relation> branches = new ArrayList<>();
         List<List<ColumnReference>> branchColumns = new ArrayList<>();
@@ -103,7 +102,11 @@ record SetOperations(BindContext context) {
                 new Extend(input.relation(), Map.of(tag, isRight)), concatenate(input.fields(), List.of(tag)));
     }
 
-    private ColumnReference createOutput(List<Expression> sources) {
+    private ColumnReference createOutput(List<ColumnReference> fields) {
+        List<Expression> sources = fields.stream().map(this::exposeUntyped).toList();
+        if (fields.stream().anyMatch(context.extractedFields::contains)) {
+            sources.forEach(ParameterPeers::recordNumeric);
+        }
         // The values are distributed as those of a COALESCE: they come from any of the sources.
         return context.columns.create(new Call(ScalarFunction.COALESCE, sources, Coercions.findCommonType(sources)));
     }

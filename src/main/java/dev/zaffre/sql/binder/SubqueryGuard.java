@@ -7,6 +7,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
@@ -18,6 +19,7 @@ import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -147,5 +149,18 @@ final class SubqueryGuard {
 
     private static boolean isGlobalAggregate(Relation relation) {
         return relation instanceof Aggregate aggregate && aggregate.keys().isEmpty();
+    }
+
+    /** Returns whether a row evaluates the operand of CASE or COALESCE that follows {@code earlierOperands}. */
+    static Expression testReachesNextOperand(boolean isCase, List<Expression> earlierOperands) {
+        int count = earlierOperands.size();
+        List<Expression> arguments = new ArrayList<>();
+        for (int index = 0; index < count; index += isCase ? 2 : 1) {
+            Expression operand = earlierOperands.get(index);
+            arguments.add(isCase ? Operators.toBoolean(operand) : Scalars.test(ScalarFunction.IS_NOT_NULL, operand));
+            arguments.add(Literal.of(Type.BOOLEAN, isCase && index == count - 1));
+        }
+        arguments.add(Literal.of(Type.BOOLEAN, !isCase || count % 2 == 0));
+        return count == 0 ? Scalars.TRUE : Scalars.call(ScalarFunction.CASE, Type.BOOLEAN, arguments);
     }
 }

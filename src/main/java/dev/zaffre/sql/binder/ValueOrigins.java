@@ -53,6 +53,7 @@ final class ValueOrigins {
                 ExpressionBinder.getOperands(ExpressionBinder.getOperands(call).getFirst());
         Operation.Window window = (Operation.Window) Objects.requireNonNull(ExpressionBinder.findOperation(call));
         originsByWindow.put(call, deriveOrigins(window.definition().name(), listValues(arguments), result));
+        context.clientTimes.recordSelection(result, listValues(arguments));
     }
 
     /** Records that {@code node}, whose operands or subquery have been recorded, is bound to {@code value}. */
@@ -117,7 +118,7 @@ final class ValueOrigins {
                 && LocalComparison.endsWithOffset(Scalars.toLiteral("00:00" + suffix.text()));
     }
 
-    private boolean containsParameter(RexNode node) {
+    boolean containsParameter(RexNode node) {
         return ExpressionBinder.findOperation(node) instanceof Operation.Placeholder placeholder
                 ? context.source.isParameter(placeholder.lineNumber())
                 : ExpressionBinder.getOperands(node).stream().anyMatch(this::containsParameter);

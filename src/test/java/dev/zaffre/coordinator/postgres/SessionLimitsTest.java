@@ -4,6 +4,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.TestCluster;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Speaks the protocol directly, because drivers read whole results and cache few statements. */
 @Timeout(120)
@@ -57,6 +60,27 @@ class SessionLimitsTest {
             assertThat(readResponseTypes(socket)).isEqualTo("TDCZ");
             assertThat(shutdown).succeedsWithin(Duration.ofSeconds(60));
             assertThat(idleSocket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BEGIN; DECLARE c CURSOR, CLOSE c|COMMIT", "DECLARE c CURSOR WITH HOLD, CLOSE c"})
+    void shutdownWaitsForTheEndOfACursorAndOfItsTransaction(String declaration, String commands) throws IOException {
+        try (Socket socket = openSession()) {
+            sendMessage(socket, "Q", declaration + " FOR SELECT size FROM items; FETCH ALL FROM c\0");
+            assertThat(readResponseTypes(socket)).endsWith("TDCZ");
+
+            CompletableFuture<?> shutdown =
+                    cluster.getNode(TestCluster.COORDINATOR).beginShutdown();
+
+            assertThat(shutdown).failsWithin(Duration.ofSeconds(1));
+            sendMessage(socket, "Q", "FETCH ALL FROM c\0");
+            assertThat(readResponseTypes(socket)).isEqualTo("TCZ");
+            for (String command : Splitter.on('|').split(commands)) {
+                sendMessage(socket, "Q", command + "\0");
+                assertThat(readResponseTypes(socket)).isEqualTo("CZ");
+            }
+            assertThat(shutdown).succeedsWithin(Duration.ofSeconds(60));
         }
     }
 

@@ -133,6 +133,12 @@ abstract class ParameterDifferentialFixture {
         }
     }
 
+    static String describeColumn(Connection database, String sql) throws SQLException {
+        try (PreparedStatement statement = database.prepareStatement(sql)) {
+            return statement.getMetaData().getColumnTypeName(1);
+        }
+    }
+
     static String describeParameter(Connection database, String sql) throws SQLException {
         // The driver would reuse the parameter types of an equal text.
         try (PreparedStatement statement = database.prepareStatement(sql + " ")) {

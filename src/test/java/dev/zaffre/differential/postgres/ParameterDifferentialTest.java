@@ -296,11 +296,22 @@ class ParameterDifferentialTest extends ParameterDifferentialFixture {
                 .isEqualTo(describeColumn(server.getConnection(), sql + "(" + ZONED_SAMPLE + ") zoned"));
     }
 
-    @Test
-    @ExpectedToFail(value = "A series is compared with an instant in UTC", withExceptions = AssertionError.class)
-    void aSeriesOfParametersIsComparedInTheClientZone() throws SQLException {
-        aLocalParameterIsComparedWithTheClockInItsZone(
-                "INSTANT IN (SELECT * FROM generate_series(?::timestamp, ?::timestamp, INTERVAL '1 hour'))");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM generate_series(?::timestamp, ?::timestamp, INTERVAL '1 hour')",
+                "SELECT * FROM generate_series(?::timestamp - INTERVAL '4 hours', CLOCK + INTERVAL '1 hour', INTERVAL '1 hour')",
+                "SELECT * FROM generate_series(to_timestamp(1767225600), ?::timestamp, INTERVAL '1 hour')",
+                "SELECT ?::timestamp",
+                "SELECT ?::timestamp UNION SELECT ?::timestamp + INTERVAL '1 hour'",
+                "SELECT max(g) FROM generate_series(?::timestamp, ?::timestamp + INTERVAL '2 hours', INTERVAL '1 hour') s(g)",
+                "SELECT min(v) FROM (VALUES (?::timestamp), (?::timestamp + INTERVAL '1 hour')) p(v)",
+                "SELECT max(?::timestamp - id * INTERVAL '1 hour') FROM sample GROUP BY id % 3",
+                "SELECT first_value(?::timestamp - id * INTERVAL '1 hour') OVER (ORDER BY id) FROM sample"
+            })
+    void aSeriesOfParametersIsComparedInTheClientZone(String query) throws SQLException {
+        aLocalParameterIsComparedWithTheClockInItsZone("INSTANT IN (" + query + ")");
+        eachBranchIsComparedByItsKind("SELECT id FROM events JOIN (" + query + ") times(x) ON INSTANT = x");
     }
 
     /** asyncpg relies on the description of a statement, which precedes the values. */
@@ -309,19 +320,6 @@ class ParameterDifferentialTest extends ParameterDifferentialFixture {
     void aColumnIsDescribedWithTheInferredParameterType(String expression) throws SQLException {
         String sql = "SELECT " + expression + " FROM sample";
         assertThat(describeColumn(connection, sql)).isEqualTo(describeColumn(server.getConnection(), sql));
-    }
-
-    @Test
-    @ExpectedToFail(value = "The type of date_part depends on its field", withExceptions = AssertionError.class)
-    void aFieldParameterDoesNotChangeTheDescribedType() throws SQLException {
-        assertThat(describeColumn(connection, "SELECT date_part(?, sold_at) FROM sample"))
-                .isEqualTo(describeColumn(connection, "SELECT date_part('epoch', sold_at) FROM sample"));
-    }
-
-    private static String describeColumn(Connection database, String sql) throws SQLException {
-        try (PreparedStatement statement = database.prepareStatement(sql)) {
-            return statement.getMetaData().getColumnTypeName(1);
-        }
     }
 
     @Test
