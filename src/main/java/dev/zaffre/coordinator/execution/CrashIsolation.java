@@ -48,14 +48,18 @@ final class CrashIsolation {
                 .computeIfAbsent(tablePlan.fragments().getFirst().getSource(), _ -> new CrashHistory());
     }
 
-    /** Waits for a turn, which lasts until the caller completes {@code turnEnd}. It must also do so if this throws. */
-    void awaitTurn(QueryScope scope, CompletableFuture<?> turnEnd) {
+    /**
+     * Waits for a turn, which lasts until the caller completes {@code turnEnd}. It must also do so if this throws.
+     * {@code outageCheck} runs during the wait, and may throw to end it.
+     */
+    void awaitTurn(QueryScope scope, CompletableFuture<?> turnEnd, Runnable outageCheck) {
         long deadlineNanos = clock.getAsLong() + MAX_QUIET_WAIT.toNanos();
         CompletableFuture<Void> end = new CompletableFuture<>();
         CompletableFuture<?> previousEnd = lastTurnEnd.getAndSet(end);
         var _ = previousEnd.runAfterBothAsync(turnEnd, () -> end.complete(null));
-        var _ = scope.await(previousEnd);
+        var _ = scope.await(previousEnd, outageCheck);
         while (quietPeriodEndNanos - clock.getAsLong() > 0 && deadlineNanos - clock.getAsLong() > 0) {
+            outageCheck.run();
             scope.sleep(POLL_INTERVAL);
         }
     }

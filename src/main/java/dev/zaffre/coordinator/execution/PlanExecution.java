@@ -340,7 +340,7 @@ final class PlanExecution {
         if (isolationTime.isZero()) {
             return admission.requestPermit();
         }
-        services.attempts().getCrashIsolation().awaitTurn(scope, turnEnd);
+        services.attempts().getCrashIsolation().awaitTurn(scope, turnEnd, this::checkOutage);
         Permit permit = admission.requestPermit();
         var _ = permit.whenGranted()
                 .thenRun(() -> Timeouts.runOnTimeout(turnEnd, isolationTime, () -> turnEnd.complete(null)));

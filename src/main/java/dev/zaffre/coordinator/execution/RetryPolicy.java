@@ -28,8 +28,8 @@ final class RetryPolicy {
     /** An attempt that ran this long shows that the cluster works, so its failure starts a new outage. */
     private static final Duration HEALTHY_RUN_TIME = Duration.ofSeconds(15);
 
-    /** Also covers waits for a turn or an image. With one more attempt after it, it stays below 30 s. */
-    private static final Duration MAX_UNRUNNABLE_TIME = Duration.ofSeconds(19);
+    /** Also covers waits for a turn or an image. With the lease timeout or one more attempt, it stays below 30 s. */
+    private static final Duration MAX_UNRUNNABLE_TIME = Duration.ofSeconds(18);
 
     /** A broken link is reported after up to 6 s, and an attempt that starts just before this time takes as long. */
     private static final Duration MAX_PARTITION_TIME = Duration.ofSeconds(15);
@@ -277,10 +277,13 @@ final class RetryPolicy {
     }
 
     private Duration handleOutage(ZaffreException failure, Duration runTime) {
+        // Without an attempt since the previous failure, the loss of another worker only continues the time without
+        // one.
+        boolean followsAttempt = pendingFailure == null;
         pendingFailure = failure;
         if (detectNewFault() || failureCount == 0 || runTime.compareTo(HEALTHY_RUN_TIME) > 0) {
             outageStartNanos = clock.getAsLong();
-            lastRunnableNanos = outageStartNanos;
+            lastRunnableNanos = followsAttempt ? outageStartNanos : lastRunnableNanos;
             outageTime = Duration.ZERO;
             failureCount = 1;
             return Duration.ZERO;

@@ -18,6 +18,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CrashHistoryTest {
@@ -73,7 +75,7 @@ class CrashHistoryTest {
         seconds.set(9);
 
         CompletableFuture<Void> turn = CompletableFuture.runAsync(
-                () -> isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), new CompletableFuture<Void>()),
+                () -> isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), new CompletableFuture<Void>(), () -> {}),
                 Thread::startVirtualThread);
 
         assertThat(turn).failsWithin(Duration.ofMillis(200)).withThrowableOfType(TimeoutException.class);
@@ -83,6 +85,29 @@ class CrashHistoryTest {
             return turn.isDone();
         });
         assertThat(turn).isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutageEndsTheWaitForATurnOrAQuietPeriod(boolean followsOpenTurn) {
+        CrashIsolation isolation = new CrashIsolation(() -> 0);
+        QueryScope scope = new QueryScope(QueryOwner.SYSTEM);
+        isolation.awaitTurn(
+                scope, followsOpenTurn ? new CompletableFuture<>() : CompletableFuture.completedFuture(null), () -> {});
+        WorkerSession worker = startWorker("worker-0");
+        worker.getConnection().close("lost");
+        isolation.recordLoss(worker);
+        AtomicLong checkCount = new AtomicLong();
+
+        CompletableFuture<Void> turn = CompletableFuture.runAsync(
+                () -> isolation.awaitTurn(scope, new CompletableFuture<Void>(), () -> {
+                    if (checkCount.incrementAndGet() > 1) {
+                        throw new IllegalStateException("outage");
+                    }
+                }),
+                Thread::startVirtualThread);
+
+        assertThat(turn).failsWithin(Duration.ofMinutes(1)).withThrowableThat().withMessageContaining("outage");
     }
 
     @Test
@@ -117,14 +142,14 @@ class CrashHistoryTest {
     void aCancelledSuspectDoesNotLetTheNextOneStartEarly() {
         CrashIsolation isolation = new CrashIsolation(System::nanoTime);
         CompletableFuture<Void> firstTurnEnd = new CompletableFuture<>();
-        isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), firstTurnEnd);
+        isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), firstTurnEnd, () -> {});
         QueryScope cancelled = new QueryScope(QueryOwner.SYSTEM);
         cancelled.cancel();
-        assertThatThrownBy(() -> isolation.awaitTurn(cancelled, CompletableFuture.completedFuture(null)))
+        assertThatThrownBy(() -> isolation.awaitTurn(cancelled, CompletableFuture.completedFuture(null), () -> {}))
                 .hasMessageContaining("cancelled");
 
         CompletableFuture<Void> thirdTurn = CompletableFuture.runAsync(
-                () -> isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), new CompletableFuture<Void>()),
+                () -> isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), new CompletableFuture<Void>(), () -> {}),
                 Thread::startVirtualThread);
 
         assertThat(thirdTurn).failsWithin(Duration.ofMillis(200)).withThrowableOfType(TimeoutException.class);

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
@@ -211,6 +212,27 @@ class RetryPolicyTest {
         waitedNanos += TimeUnit.SECONDS.toNanos(20);
 
         assertThatThrownBy(() -> policy.checkOutage(() -> false)).hasMessage("No response to a ping");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false"})
+    void theLossOfAnotherWorkerRestartsTheTimeoutOnlyAfterAnAttempt(boolean hasAttempt, boolean isFailureExpected) {
+        ZaffreException failure = new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No live worker has a copy");
+        try (Transport transport = TestNodes.startTransport("worker-0")) {
+            WorkerSession worker = createSession(transport);
+            policy.recordAttempt(List.of(worker));
+            policy.getBackoff(failure, null, SHORT_RUN_TIME);
+            waitedNanos += TimeUnit.SECONDS.toNanos(15);
+            if (hasAttempt) {
+                policy.recordAttempt(List.of(worker));
+            }
+            worker.getConnection().close("lost");
+            assertThat(policy.getBackoff(failure, null, SHORT_RUN_TIME)).isZero();
+            waitedNanos += TimeUnit.SECONDS.toNanos(5);
+
+            assertThat(catchThrowable(() -> policy.checkOutage(() -> false)) instanceof FinalFailure)
+                    .isEqualTo(isFailureExpected);
+        }
     }
 
     @Test
