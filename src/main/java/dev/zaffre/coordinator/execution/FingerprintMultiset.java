@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.execution;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import dev.zaffre.columnar.Hashing;
 import java.lang.foreign.MemorySegment;
 
 /** A hash table with linear probing. A slot has a fingerprint and its count plus 1, or is all zeros. Not thread-safe. */
@@ -14,6 +15,9 @@ final class FingerprintMultiset {
 
     private final MemorySegment slots;
     private final long slotCount;
+
+    /** The sum of {@link #hashSlot} over all slots as they were written. */
+    private long checksum;
 
     /** {@code slots} has {@link #computeSize} zeros. */
     FingerprintMultiset(MemorySegment slots) {
@@ -28,8 +32,9 @@ final class FingerprintMultiset {
 
     void addFingerprint(long fingerprint) {
         long offset = findSlot(fingerprint);
+        int count = getCount(offset);
         slots.set(JAVA_LONG_UNALIGNED, offset, fingerprint);
-        setCount(offset, Math.max(0, getCount(offset)) + 1);
+        replaceCount(offset, fingerprint, count, Math.max(0, count) + 1);
     }
 
     /** Removes one occurrence, and returns whether there was one. */
@@ -37,9 +42,22 @@ final class FingerprintMultiset {
         long offset = findSlot(fingerprint);
         int count = getCount(offset);
         if (count > 0) {
-            setCount(offset, count - 1);
+            replaceCount(offset, fingerprint, count, count - 1);
         }
         return count > 0;
+    }
+
+    /** Reads all slots, and returns whether they have what was written. The disk may have damaged a mapped page. */
+    boolean hasValidChecksum() {
+        long actualChecksum = 0;
+        for (long offset = 0; offset < slots.byteSize(); offset += SLOT_SIZE) {
+            actualChecksum += hashSlot(offset, slots.get(JAVA_LONG_UNALIGNED, offset), getCount(offset));
+        }
+        return actualChecksum == checksum;
+    }
+
+    private static long hashSlot(long offset, long fingerprint, int count) {
+        return count < 0 ? 0 : Hashing.combine(Hashing.combine(fingerprint, offset), count);
     }
 
     private long findSlot(long fingerprint) {
@@ -55,7 +73,8 @@ final class FingerprintMultiset {
         return slots.get(JAVA_INT_UNALIGNED, offset + Long.BYTES) - 1;
     }
 
-    private void setCount(long offset, int count) {
+    private void replaceCount(long offset, long fingerprint, int oldCount, int count) {
+        checksum += hashSlot(offset, fingerprint, count) - hashSlot(offset, fingerprint, oldCount);
         slots.set(JAVA_INT_UNALIGNED, offset + Long.BYTES, count + 1);
     }
 }

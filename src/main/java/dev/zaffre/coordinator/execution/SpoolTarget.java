@@ -125,6 +125,7 @@ final class SpoolTarget implements ResultTarget {
             hasPrefix = false;
             prefixRowCount = 0;
         } else {
+            verifyUnmatchedRows();
             ledgersByGroup.values().forEach(RowLedger::beginResume);
             spooledRows.beginResume();
         }
@@ -190,6 +191,13 @@ final class SpoolTarget implements ResultTarget {
         return subqueryHashes.size() == 1 || plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance);
     }
 
+    /** The ledger's hashes check the matches only of an attempt that has repeated every spooled row. */
+    private void verifyUnmatchedRows() {
+        if (ledgersByGroup.values().stream().anyMatch(RowLedger::hasRowsToDrop)) {
+            spooledRows.verifyMatches();
+        }
+    }
+
     private RowLedger getLedger(int sequence) {
         return ledgersByGroup.computeIfAbsent(sequences.getGroup(sequence), _ -> new RowLedger());
     }
@@ -244,6 +252,7 @@ final class SpoolTarget implements ResultTarget {
 
         @Override
         public void finish(SplitCoverage coverage) {
+            verifyUnmatchedRows();
             long expectedCount = prefixRowCount;
             for (Map.Entry<Group, RowLedger> entry : ledgersByGroup.entrySet()) {
                 Group group = entry.getKey();

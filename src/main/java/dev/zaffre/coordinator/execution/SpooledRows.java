@@ -3,6 +3,8 @@ package dev.zaffre.coordinator.execution;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.memory.Buffer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,6 +69,16 @@ final class SpooledRows {
             }
         }
         return matches;
+    }
+
+    /** Throws if {@link #matchRows} may have missed a spooled row because of a damaged file. It reads that whole file. */
+    void verifyMatches() {
+        if (isModified && unmatchedRows != null && !unmatchedRows.hasValidChecksum()) {
+            throw new FinalFailure(
+                    ErrorCode.DATA_CORRUPT,
+                    "The coordinator's file of row fingerprints was damaged while this result resumed, so rows may have"
+                            + " been delivered twice. Submit the query again.");
+        }
     }
 
     /** Returns the future to wait for before adding more rows. */

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.SectionDescriptor;
 import dev.zaffre.broadcast.cache.SectionId;
@@ -34,7 +36,12 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -42,7 +49,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
@@ -298,6 +307,39 @@ class SpoolTargetTest {
 
         assertThat(writer.values.stream().sorted().toList())
                 .isEqualTo(values.stream().sorted().toList());
+    }
+
+    @Property(tries = 4)
+    void damagedFingerprintsFailAResultThatSatisfiesItsLimit(@ForAll boolean isDamaged, @ForAll boolean isRetried)
+            throws IOException {
+        SpoolTarget target = createTarget("SELECT DISTINCT sale_id FROM sales LIMIT 30000");
+        int sourceId = ResultSources.createSourceId(1, Batch.NO_SOURCE);
+        Set<String> otherMappings = listFingerprintMappings();
+        writeFrame(openSink(target), sourceId, listValues(0, 20_000), false);
+        writer.hasDelivered = true;
+        target.prepareRetry();
+        String mapping = Iterables.getOnlyElement(Sets.difference(listFingerprintMappings(), otherMappings));
+        if (isDamaged) {
+            try (FileChannel processMemory = FileChannel.open(Path.of("/proc/self/mem"), StandardOpenOption.WRITE)) {
+                long address = Long.parseLong(mapping.substring(0, mapping.indexOf('-')), 16);
+                processMemory.write(ByteBuffer.allocate(4096), address);
+            }
+        }
+        FrameSink sink = openSink(target);
+        writeFrame(sink, sourceId, listValues(1, 30_000), false);
+
+        Throwable failure = catchThrowable(isRetried ? target::prepareRetry : () -> sink.finish(SplitCoverage.NONE));
+        target.releaseResources();
+
+        assertThat(Set.copyOf(writer.values).size() < writer.values.size()).isEqualTo(isDamaged);
+        assertThat(writer.finished).isEqualTo(!isDamaged && !isRetried);
+        assertThat(failure instanceof FinalFailure).isEqualTo(isDamaged);
+    }
+
+    private static Set<String> listFingerprintMappings() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/maps")).stream()
+                .filter(line -> line.contains("/fingerprints-"))
+                .collect(Collectors.toSet());
     }
 
     @Property(tries = 2)
