@@ -16,12 +16,13 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class RandomColumnOperator extends StreamingOperator {
     private final ScratchVector scratch;
     private final long seed;
-    private SplittableRandom generator =
-            new SplittableRandom(ThreadLocalRandom.current().nextLong());
+    private SplittableRandom generator;
     private int sourceId = Batch.NO_SOURCE;
 
     public RandomColumnOperator(PlanNode.RandomColumn node, OperatorContext context) {
         seed = node.seed();
+        generator = new SplittableRandom(
+                seed != 0 ? seed : ThreadLocalRandom.current().nextLong());
         scratch = new ScratchVector(Type.DOUBLE, context.getMemory());
     }
 

@@ -5,10 +5,11 @@ import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.PlanChains;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.logical.Types;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Gives each {@code random()} over the splits of a scan a seed from {@code generator}, so that every attempt draws the same values. */
+/** Gives each {@code random()} over a scan or a series a seed from {@code generator}, so that every attempt draws the same values. */
 record RandomSeeds(RandomGenerator generator) {
     QueryPlan addSeeds(QueryPlan plan) {
         List<Fragment> fragments = plan.fragments().stream()
@@ -27,11 +28,23 @@ record RandomSeeds(RandomGenerator generator) {
             return step;
         }
         PlanNode input = addSeeds(plan, fragment, previous);
-        return step instanceof PlanNode.RandomColumn
-                        && ResultSequences.keepsSplitOrder(fragment.withRoot(input), /* isLimited= */ false)
-                        && input.listSteps().stream().noneMatch(earlier -> dependsOnSubqueryOrder(plan, earlier))
+        return step instanceof PlanNode.RandomColumn && hasRepeatableOrder(plan, fragment.withRoot(input))
                 ? new PlanNode.RandomColumn(input, generator.nextLong() | 1)
                 : PlanChains.replaceInput(step, input);
+    }
+
+    private static boolean hasRepeatableOrder(QueryPlan plan, Fragment fragment) {
+        if (fragment.getSource() instanceof PlanNode.Values) {
+            // A series is a sorted product of constants. A sort does not order -0.0 and 0.0.
+            return fragment.placement() == Fragment.Placement.SINGLE
+                    && new RepeatableValues(plan).hasTotalOrder(fragment.root())
+                    && fragment.listSteps().stream()
+                            .filter(PlanNode.Sort.class::isInstance)
+                            .flatMap(sort -> sort.getOutputTypes().stream())
+                            .noneMatch(Types::isApproximate);
+        }
+        return ResultSequences.keepsSplitOrder(fragment, /* isLimited= */ false)
+                && fragment.listSteps().stream().noneMatch(step -> dependsOnSubqueryOrder(plan, step));
     }
 
     private static boolean dependsOnSubqueryOrder(QueryPlan plan, PlanNode step) {

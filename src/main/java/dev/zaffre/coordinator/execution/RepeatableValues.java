@@ -1,6 +1,9 @@
 package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
@@ -10,6 +13,7 @@ import dev.zaffre.plan.SortKey;
 import dev.zaffre.plan.WindowCall;
 import dev.zaffre.plan.WindowTies;
 import dev.zaffre.sql.logical.Types;
+import java.util.BitSet;
 import java.util.List;
 
 /** Proves that every attempt of {@code plan} computes the same multiset of rows, in whichever order. */
@@ -92,9 +96,10 @@ record RepeatableValues(QueryPlan plan) {
     }
 
     /** Returns whether the rows of each task are in the order of a sort in which only equal rows are tied. */
-    private boolean hasTotalOrder(PlanNode step) {
+    boolean hasTotalOrder(PlanNode step) {
         return switch (step) {
-            case PlanNode.Sort sort -> coversAllColumns(sort.order(), sort);
+            case PlanNode.Sort sort -> coversAllColumns(sort.order(), sort) || hasOnlyFunctionsOfKeys(sort);
+            case PlanNode.RandomColumn random -> hasTotalOrder(random.input());
             case PlanNode.Project project -> hasTotalOrder(project.input());
             case PlanNode.Window window -> hasTotalOrder(window.input());
             case PlanNode.Limit limit -> hasTotalOrder(limit.input());
@@ -104,6 +109,35 @@ record RepeatableValues(QueryPlan plan) {
             }
             default -> false;
         };
+    }
+
+    /** Returns whether the keys of {@code sort} determine its other columns. Floating-point keys do not, because -0.0 equals 0.0. */
+    private static boolean hasOnlyFunctionsOfKeys(PlanNode.Sort sort) {
+        if (!(sort.input() instanceof PlanNode.Project project)) {
+            return false;
+        }
+        BitSet otherInputs = new BitSet();
+        project.projections().forEach(projection -> otherInputs.or(Expressions.findColumns(projection)));
+        for (SortKey key : sort.order()) {
+            if (project.projections().get(key.columnIndex()) instanceof ColumnReference column
+                    && !Types.isApproximate(column.type())) {
+                otherInputs.andNot(findEqualColumns(project.input(), column.index()));
+            }
+        }
+        return otherInputs.isEmpty();
+    }
+
+    /** Returns the output columns of {@code step} that have the same expression as the one at {@code columnIndex}. */
+    private static BitSet findEqualColumns(PlanNode step, int columnIndex) {
+        BitSet columns = new BitSet();
+        columns.set(columnIndex);
+        if (step instanceof PlanNode.Project project) {
+            List<Expression> projections = project.projections();
+            for (int index = 0; index < projections.size(); index++) {
+                columns.set(index, projections.get(index).equals(projections.get(columnIndex)));
+            }
+        }
+        return columns;
     }
 
     private static boolean coversAllColumns(List<SortKey> order, PlanNode step) {

@@ -11,6 +11,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSequencesTest {
+    private static final String FULL_JOIN = "FROM sales s FULL JOIN product p ON p.product_id = s.store_id";
     private static final String LIMITED_JOIN = """
             SELECT s.sale_id + g.product_id AS key FROM sales s
             JOIN (SELECT DISTINCT product_id % 9 AS store_id, product_id FROM product) g USING (store_id) LIMIT 600500""";
@@ -91,6 +93,47 @@ class ResultSequencesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT * FROM (SELECT i, i % 37 AS c FROM generate_series(1, 400000) s(i) LIMIT 250000) x ORDER BY c",
+                "SELECT i, random(), random() FROM generate_series(1, 400000) s(i)",
+                "SELECT i, i % 37, random() FROM generate_series(1, 400000) s(i) ORDER BY 3"
+            })
+    void aLimitOrRandomValuesOverASeriesResume(String sql) {
+        assertResumes(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT store_id AS k, store_id + sale_id AS v FROM sales",
+                "SELECT store_id % 9 AS k, store_id + 1 AS v FROM sales",
+                "SELECT k, CAST(k AS VARCHAR) AS v FROM (SELECT -CAST(store_id AS DOUBLE) AS k FROM sales GROUP BY store_id, sale_id) g"
+            })
+    void keysThatDoNotDetermineTheOtherColumnsLeaveTiesAtALimit(String rows) {
+        QueryPlan plan = SortBoundariesTest.createPlan(
+                "SELECT * FROM (%s ORDER BY k LIMIT 50000) x WHERE v IS DISTINCT FROM '1'".formatted(rows), "merge");
+
+        assertThat(new ResultSequences(plan).hasRepeatableValues()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The matched and the unmatched rows reach the limit in any order",
+            withExceptions = AssertionError.class)
+    void aSortAboveTheLimitOfAFullJoinResumes() {
+        assertResumes("SELECT * FROM (SELECT sale_id, p.product_id %s LIMIT 250000) x ORDER BY 2".formatted(FULL_JOIN));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The unmatched rows of the image have no split that could seed their values",
+            withExceptions = AssertionError.class)
+    void randomValuesOverAFullJoinResume() {
+        assertResumes("SELECT sale_id, p.product_id, random() " + FULL_JOIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT key, count(*) FROM (%s) x GROUP BY key LIMIT 200000",
                 "SELECT * FROM (%s) x ORDER BY key LIMIT 200000"
             })
@@ -114,7 +157,8 @@ class ResultSequencesTest {
     }
 
     private static void assertResumes(String sql) {
-        QueryPlan plan = PinnedLimits.pinLimits(SortBoundariesTest.createPlan(sql, "merge"));
+        QueryPlan plan = PinnedLimits.pinLimits(
+                new RandomSeeds(new Random(1)).addSeeds(SortBoundariesTest.createPlan(sql, "merge")));
         assertThat(new ResultSequences(plan).mayFailToResume()).isFalse();
     }
 
