@@ -35,6 +35,7 @@ final class Voter {
     private final CatalogNode node;
     private final VoterGroup group;
     private final String ownId;
+    private final ProposalArbiter arbiter;
     private final boolean hasRestarted;
     private final @Nullable VoterLog storedLog;
     private final Set<Long> restartIds = new HashSet<>();
@@ -60,6 +61,7 @@ final class Voter {
         this.storedLog = storedLog;
         lastVersion = group.initialState().version();
         ownId = node.getSelf().id();
+        arbiter = new ProposalArbiter(node);
         hasRestarted = !group.voters().contains(node.getSelf());
         if (hasRestarted) {
             restartIds.add(node.getSelf().incarnation());
@@ -147,10 +149,18 @@ final class Voter {
     void serveRequest(String senderId, LogRequest request) {
         String leaderId = findLeaderId();
         if (replica != null && ownId.equals(leaderId)) {
-            // The client repeats a request that fails.
+            // The client repeats a request that fails or is ignored.
+            boolean isProposal = !request.operation().equals(LogState.NO_OPERATION);
+            if (isProposal && !arbiter.allowsProposal(request.clientId())) {
+                return;
+            }
             var _ = replica.runOperation(request.requestId(), request.operation())
-                    .thenAccept(state -> node.sendMessage(
-                            senderId, new LogResponse(request.clientId(), request.requestId(), state)));
+                    .thenAccept(state -> {
+                        node.sendMessage(senderId, new LogResponse(request.clientId(), request.requestId(), state));
+                        if (isProposal) {
+                            arbiter.recordResult(request.clientId(), LogState.decode(request.operation()), state);
+                        }
+                    });
         } else if (leaderId != null && request.mayForward()) {
             node.sendMessage(
                     leaderId, new LogRequest(request.clientId(), request.requestId(), request.operation(), false));

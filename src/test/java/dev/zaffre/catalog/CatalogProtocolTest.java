@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.catalog.SimulatedCluster.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -249,6 +250,49 @@ class CatalogProtocolTest {
         assertThat(history.runUntil(
                         RESUMPTION_LIMIT, () -> getCoordinator(1).readVersion().isEmpty()))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void coordinatorsThatCommitContinuouslyDoNotStarveEachOther(int coordinatorCount) {
+        startCluster(coordinatorCount, 3, 0);
+        cluster.listMachines().forEach(machine -> machine.writeDuration = Duration.ofMillis(100));
+
+        CompletableFuture<?>[] sequences = cluster.listCoordinators().stream()
+                .map(coordinator -> commitConsecutively(coordinator, 100))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?> allCommits = CompletableFuture.allOf(sequences);
+
+        assertThat(cluster.runUntil(Duration.ofMinutes(3), allCommits::isDone)).isTrue();
+        assertThat(allCommits).isCompleted();
+    }
+
+    @Test
+    void theLossOfACoordinatorDuringItsConflictsDoesNotBlockCommits() {
+        startCluster(2, 3, 0);
+        cluster.listMachines().forEach(machine -> machine.writeDuration = Duration.ofMillis(100));
+        CompletableFuture<?> commits = commitConsecutively(getCoordinator(0), 100);
+
+        for (int millis = 200; millis <= 1_600; millis += 200) {
+            var _ = commitConsecutively(getCoordinator(1), 100);
+            cluster.runFor(Duration.ofMillis(millis));
+            getCoordinator(1).kill();
+            cluster.runFor(Duration.ofSeconds(3));
+            getCoordinator(1).start();
+            cluster.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(cluster.runUntil(Duration.ofMinutes(1), commits::isDone)).isTrue();
+        assertThat(commits).isCompleted();
+    }
+
+    private static CompletableFuture<?> commitConsecutively(Machine coordinator, int commitCount) {
+        CatalogClient client = coordinator.getClient();
+        CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
+        for (int index = 0; index < commitCount; index++) {
+            lastCommit = lastCommit.thenCompose(_ -> client.commitValue(version -> Optional.of(version.value() + "x")));
+        }
+        return lastCommit;
     }
 
     @Test

@@ -1,0 +1,50 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.StorageCluster.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.manifest.CatalogFile;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.testing.DuckDb;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ConcurrentChangeTest {
+    /** The consecutive commits that fit in 15 s if a write of the catalog takes 0.3 s. */
+    private static final int MAX_COMMIT_COUNT = 25;
+
+    @Test
+    @ExpectedToFail(value = "Each change makes two commits of its own", withExceptions = AssertionError.class)
+    void concurrentChangesShareCommits(@TempDir Path root) {
+        DuckDb.writeParquet(root.resolve("source/a.parquet"), "SELECT 1 AS id");
+        Source source = new Source(root.resolve("source").toString(), false, 1);
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            cluster.startNodes(1);
+            cluster.changeTable(WRITER, new TableChange(Action.ADD, "t", source));
+            long startGeneration = readGeneration(cluster);
+
+            IntStream.range(0, 16)
+                    .mapToObj(index -> new TableChange(Action.ADD, "t" + index, source))
+                    .map(change -> CompletableFuture.runAsync(
+                            () -> cluster.changeTable(WRITER, change), Thread::startVirtualThread))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+
+            assertThat(readGeneration(cluster) - startGeneration).isLessThanOrEqualTo(MAX_COMMIT_COUNT);
+        }
+    }
+
+    private static long readGeneration(StorageCluster cluster) {
+        return new CatalogFile(new StorageDirectory(cluster.getNodeDirectory(WRITER)))
+                .readGroup()
+                .computeLastVersion()
+                .generation();
+    }
+}
