@@ -146,6 +146,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Idle sorts blocked large queries](idle-sorts-blocked-large-queries.md)
 - [Imports dropped, invented or changed values](imports-change-values.md)
 - [In an outage of the lookup store, queries took minutes to fail](lookup-outage-failed-queries-late.md)
+- [Further losses extended an outage](further-losses-extended-an-outage.md)
 - [Joins outlasted the outage limit in a partition](joins-outlasted-outage-limit.md)
 - [Keyset pagination over an instant skipped or repeated rows](instant-result-described-as-timestamp.md)
 - [Large Redis hashes ended workers](large-redis-hashes.md)
@@ -186,10 +187,13 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Regressions of the import fixes](import-fix-regressions.md)
 - [Requests to a Redis Cluster exceeded their limit](redis-cluster-requests-exceeded-limit.md)
 - [Results described as timestamptz shifted dates and local times](zoned-results-with-local-fields.md)
+- [Damaged fingerprints gave silent duplicates](damaged-fingerprints-gave-duplicates.md)
+- [Results over a series or a full join did not resume](series-and-full-joins-did-not-resume.md)
 - [Resumption depended on the order of rows](resumption-depended-on-row-order.md)
 - [Rewriting a long catalog query allocated too much](catalog-query-allocation.md)
 - [Signed zeros duplicated the rows of a resumed window](signed-zeros-duplicated-resumed-rows.md)
 - [Signing out of the page while offline left the SQL visible](offline-sign-out.md)
+- [A busy coordinator starved the commits of others](busy-coordinator-starved-commits.md)
 - [Slow disks prevented every election](slow-disks-prevented-elections.md)
 - [Stored invalid UTF-8 merged distinct strings](invalid-utf8-merged-strings.md)
 - [Subqueries in PARTITION BY, and those that read a column of USING, were refused](refused-subquery-forms.md)

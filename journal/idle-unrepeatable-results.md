@@ -18,4 +18,12 @@ One kind could be made repeatable: a sort over a left lookup join whose values a
 fingerprints is not enough. In `SELECT store_id, segment ... ORDER BY 1`, a new attempt would drop another customer's row of the same store, and deliver one twice.
 The lookup key and all other columns would have to become further sort keys of every such export. That was not tried.
 
+A second review looked for a small fix and found none. It wrote no code for these designs:
+
+| design | obstacle |
+| --- | --- |
+| During a drain, spool the remainder beyond the result's share | It takes the spool space of other admitted queries, and the remainder may exceed the whole spool |
+| For an export that lookups filter, deliver only complete splits, so that no attempt repeats a part of one | The coordinator would have to hold the output of every running split outside the spool's limit, and the first page would wait for a split |
+| For the same export, continue each split after the last scanned row that was spooled | It is sound, but batches and frame tags count output rows only. Every operator of the chain and the protocol would have to carry the scan's row index |
+
 **Tests.** `SortBoundariesTest` and `SpillSpaceTest` have the expected failures.
