@@ -16,9 +16,15 @@ round trip of such a value, a parameter beside it is local in the zone of its `C
 instant, text without offsets is shifted, which was [an earlier bug](zoned-results-with-local-fields.md). Converting those rows from the JVM's
 zone changes their day and hour. Testing each row only in comparisons breaks keyset pagination, because results stay local.
 
+A fourth design was built and run: the cast converts the rows that end with an offset to the JVM's zone, so that all rows are local. From New York,
+on 26 such rows, it corrected `t::timestamptz < ?` (17 rows instead of 12) and `getTimestamp`. It broke four results that 72eaf68 has right: a comparison
+with an instant (22 instead of 17), `extract(epoch ...)`, every value for a `Calendar` in UTC, and `count(DISTINCT ...)`, because the two instants of a repeated
+hour became equal (25 instead of 26). The last two follow from any local representation, so it was discarded.
+
 **A Parquet column with a time zone is a `timestamp`**, so `AT TIME ZONE 'UTC'` gives an instant, and Python an aware `datetime`. For a
 `timestamptz`, PostgreSQL gives the same fields without a zone. The tables of released versions do not record the difference, so a new flag would
-make the result depend on the version that imported a table. A local result for all columns is wrong for real `timestamp` columns.
+make the result depend on the version that imported a table. A local result for all columns is wrong for real `timestamp` columns. Outside UTC,
+`column AT TIME ZONE 'UTC' < ?` therefore differs from PostgreSQL for such a column, and `< ?::timestamp` for a real `timestamp` column. Both answer as 4458f3c does.
 
 **`sold_at < coalesce(?, now())` ignores pgjdbc's offset in a session in UTC too.** The manuals of 72eaf68 and 4458f3c promise that.
 

@@ -150,7 +150,7 @@ final class ResultCursor implements AutoCloseable {
                 Batch chunk = rows.sliceWithin(0, Math.min(rows.rowCount(), MAX_CHUNK_ROW_COUNT), MAX_CHUNK_BYTE_COUNT);
                 long byteCount = RowEncoder.getMaxEncodedSize(chunk);
                 if (lease == null && byteCount > MAX_UNLEASED_BYTE_COUNT) {
-                    lease = sendLimiter.tryAcquireLease(byteCount, Duration.ZERO, writer);
+                    lease = sendLimiter.tryAcquireLease(byteCount, writer);
                     if (lease == null) {
                         deferredByteCount = byteCount;
                         break;
@@ -163,19 +163,26 @@ final class ResultCursor implements AutoCloseable {
                 unsentRows = rows.slice(chunk.rowCount(), rows.rowCount() - chunk.rowCount());
                 row += chunk.rowCount();
             } while (row < page.getNextOffset() && writer.awaitCapacity(STALL_TIMEOUT));
+        } finally {
+            // A lease is left only after a failure.
+            if (lease != null) {
+                lease.complete(false);
+            }
         }
         return row;
     }
 
     /** Waits while no decoded rows are held. Returns null if no chunk is deferred. */
     private @Nullable CompletableFuture<Boolean> awaitDeferredLease(MessageWriter writer) {
-        CompletableFuture<Boolean> lease = null;
-        while (deferredByteCount > 0 && lease == null) {
-            cancellation.checkNotCancelled();
-            query.checkNotFailed();
-            query.recordActivity();
-            lease = sendLimiter.tryAcquireLease(deferredByteCount, LEASE_POLL_INTERVAL, writer);
+        if (deferredByteCount == 0) {
+            return null;
         }
+        CompletableFuture<Boolean> lease =
+                sendLimiter.acquireLease(deferredByteCount, writer, LEASE_POLL_INTERVAL, () -> {
+                    cancellation.checkNotCancelled();
+                    query.checkNotFailed();
+                    query.recordActivity();
+                });
         deferredByteCount = 0;
         return lease;
     }

@@ -1,11 +1,14 @@
 package dev.zaffre.coordinator.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the bytes of the wide rows that all sessions send at once. Thread-safe. */
@@ -18,22 +21,52 @@ final class SendLimiter {
 
     private final int maxByteCount;
     private final Semaphore availableBytes;
+    /** Completes when all sessions that have waited for a lease have stopped waiting. */
+    private final AtomicReference<CompletableFuture<Boolean>> lastTurn =
+            new AtomicReference<>(CompletableFuture.completedFuture(true));
 
     SendLimiter(long maxByteCount) {
         this.maxByteCount = Ints.saturatedCast(maxByteCount);
-        availableBytes = new Semaphore(this.maxByteCount, /* fair= */ true);
+        availableBytes = new Semaphore(this.maxByteCount);
     }
 
     /**
-     * Returns null unless {@code byteCount} is available within {@code timeout}. The bytes are released when the result is
+     * Returns null unless {@code byteCount} is available now, and no session waits. The bytes are released when the result is
      * completed, or when {@code writer} stalls.
      */
     @Nullable
-    CompletableFuture<Boolean> tryAcquireLease(long byteCount, Duration timeout, MessageWriter writer) {
-        int permitCount = (int) Math.min(byteCount, maxByteCount);
-        if (!Uninterruptibles.tryAcquireUninterruptibly(availableBytes, permitCount, timeout)) {
-            return null;
+    CompletableFuture<Boolean> tryAcquireLease(long byteCount, MessageWriter writer) {
+        return requireNonNull(lastTurn.get()).isDone() && availableBytes.tryAcquire(countPermits(byteCount))
+                ? createLease(countPermits(byteCount), writer)
+                : null;
+    }
+
+    /** Waits for a lease in the order of arrival. {@code pollAction} runs after each {@code pollInterval}, and may throw. */
+    CompletableFuture<Boolean> acquireLease(
+            long byteCount, MessageWriter writer, Duration pollInterval, Runnable pollAction) {
+        CompletableFuture<Boolean> turn = new CompletableFuture<>();
+        CompletableFuture<Boolean> previousTurn = requireNonNull(lastTurn.getAndSet(turn));
+        try {
+            while (!previousTurn
+                    .copy()
+                    .completeOnTimeout(false, pollInterval.toNanos(), TimeUnit.NANOSECONDS)
+                    .join()) {
+                pollAction.run();
+            }
+            while (!Uninterruptibles.tryAcquireUninterruptibly(availableBytes, countPermits(byteCount), pollInterval)) {
+                pollAction.run();
+            }
+            return createLease(countPermits(byteCount), writer);
+        } finally {
+            var _ = previousTurn.thenRun(() -> turn.complete(true));
         }
+    }
+
+    private int countPermits(long byteCount) {
+        return (int) Math.min(byteCount, maxByteCount);
+    }
+
+    private CompletableFuture<Boolean> createLease(int permitCount, MessageWriter writer) {
         CompletableFuture<Boolean> lease = new CompletableFuture<>();
         var _ = lease.thenRun(() -> availableBytes.release(permitCount));
         scheduleExpiry(lease, writer, STALL_TIMEOUT);

@@ -61,7 +61,7 @@ final class BindContext {
     /** The merged columns of USING that need a cast to the common type of their two sides. */
     final Map<Operation.MergedColumn, TypeName> mergedColumnTypes = new HashMap<>();
 
-    /** The line numbers of those {@link #mergedColumnTypes} whose other side is an instant in all rows. */
+    /** The line numbers of those {@link #mergedColumnTypes} whose other side is an instant in all rows, in a session in UTC. */
     final Set<Integer> mergedInstantLineNumbers = new HashSet<>();
 
     /** The latest column of each seed. A repeated expression, such as an alias in HAVING, reads it again. */
@@ -97,7 +97,8 @@ final class BindContext {
     void recordMergedTimes(Operation.MergedColumn column, List<TrackedValue> sides) {
         if (sides.getLast().isInstant() && !sides.getFirst().isInstant()) {
             mergedColumnTypes.put(column, new TypeName("timestamptz", List.of()));
-            if (!sides.getLast().isLocalTime()) {
+            if (!sides.getLast().isLocalTime()
+                    && !source.parameters().getOffsets().usesLocalZone()) {
                 mergedInstantLineNumbers.add(column.lineNumber());
             }
         }

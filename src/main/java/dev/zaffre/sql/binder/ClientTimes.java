@@ -84,7 +84,9 @@ final class ClientTimes {
 
     /** Converts {@code values}, the leading ones of {@code operands}, for a comparison of the first operand with the others. */
     List<Expression> convertOperands(List<Expression> values, List<TrackedValue> operands) {
-        if (constantsByTime.isEmpty() || operands.size() < Math.max(2, values.size())) {
+        if (constantsByTime.isEmpty()
+                || operands.size() < Math.max(2, values.size())
+                || operands.stream().anyMatch(TrackedValue::isColumnAtUtc)) {
             return values;
         }
         TrackedValue first = operands.getFirst();

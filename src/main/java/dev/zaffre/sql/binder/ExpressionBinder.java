@@ -123,7 +123,8 @@ final class ExpressionBinder {
 
     Expression bind(RexNode node) {
         LocalComparison enclosingComparison = localComparison;
-        if (enclosingComparison != null && LocalComparison.forwardsOperands(node)) {
+        boolean convertsValue = enclosingComparison != null && !enclosingComparison.truncatesToDate(node, origins);
+        if (convertsValue && LocalComparison.forwardsOperands(node)) {
             return bindNode(node);
         }
         LocalComparison comparison = findOperation(node) instanceof Operation.Named named
@@ -137,7 +138,7 @@ final class ExpressionBinder {
             return comparison.rejectAmbiguity(value);
         }
         LocalComparison.recordClockValues(context, trackNode(node));
-        return enclosingComparison == null ? value : enclosingComparison.convertOperand(trackNode(node));
+        return convertsValue ? requireNonNull(enclosingComparison).convertOperand(trackNode(node)) : value;
     }
 
     static boolean comparesOperands(String name, List<RexNode> operands) {

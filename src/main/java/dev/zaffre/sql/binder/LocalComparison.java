@@ -83,6 +83,16 @@ final class LocalComparison {
         };
     }
 
+    /** Returns whether {@code node} truncates a time without parameters to a day or more. As in a result, that is done in UTC. */
+    boolean truncatesToDate(RexNode node, ValueOrigins origins) {
+        List<RexNode> operands = ExpressionBinder.getOperands(node);
+        return ExpressionBinder.hasName(node, "date_trunc")
+                && operands.size() == 2
+                && !origins.containsParameter(operands.getLast())
+                && ExpressionBinder.findOperation(operands.getFirst()) instanceof Operation.Placeholder unit
+                && ValueOrigins.isDateUnit(context.source.readLiteral(unit.lineNumber()));
+    }
+
     static void recordClockValues(BindContext context, TrackedValue time) {
         if (hasOffsets(context) && time.origins().contains(TrackedValue.Origin.CLOCK)) {
             context.clockValues.addAll(

@@ -104,7 +104,7 @@ final class LocalTimeParameters {
 
     private Comparand classifyComparand(RexNode node) {
         TrackedValue time = origins.getValue(node);
-        if (!time.isInstant()) {
+        if (!time.isInstant() || time.isColumnAtUtc()) {
             return Comparand.OTHER;
         }
         return time.isLocalTime() ? Comparand.LOCAL_TIME_OR_CLOCK : Comparand.INSTANT;

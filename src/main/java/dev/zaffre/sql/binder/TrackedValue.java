@@ -10,6 +10,8 @@ record TrackedValue(Expression value, Set<Origin> origins) {
         CLOCK,
         /** Any other {@code timestamptz}. */
         INSTANT,
+        /** Beside INSTANT: {@code column AT TIME ZONE 'UTC'}, which PostgreSQL makes a local time if the column holds instants. */
+        COLUMN_AT_UTC,
         /** A date or a {@code timestamp} to which an instant was converted. */
         CONVERTED_INSTANT,
         /** A typed constant without a zone. */
@@ -30,6 +32,11 @@ record TrackedValue(Expression value, Set<Origin> origins) {
         return origins.contains(Origin.LOCAL_TIME)
                 && !origins.contains(Origin.INSTANT)
                 && !origins.contains(Origin.CONVERTED_INSTANT);
+    }
+
+    /** Returns whether a {@code timestamp} parameter is compared with the value by its fields, without a conversion. */
+    boolean isColumnAtUtc() {
+        return origins.contains(Origin.COLUMN_AT_UTC);
     }
 
     /** A time without an origin is computed only from untyped literals and parameters. */

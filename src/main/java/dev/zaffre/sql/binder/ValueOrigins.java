@@ -70,6 +70,9 @@ final class ValueOrigins {
                                 getValue(operands.getFirst()),
                                 cast.target().name().equals("timestamptz"));
             case Operation.Named named
+            when named.name().equals("at_timezone") && isColumnAtUtc(operands.getFirst()) ->
+                Set.of(Origin.INSTANT, Origin.COLUMN_AT_UTC);
+            case Operation.Named named
             when named.name().equals("at_timezone") ->
                 convertTime(
                         getValue(operands.getFirst()), !new TimeZones(this).convertsFromInstant(operands.getFirst()));
@@ -124,6 +127,13 @@ final class ValueOrigins {
                 : ExpressionBinder.getOperands(node).stream().anyMatch(this::containsParameter);
     }
 
+    /** {@code time} is the operand of AT TIME ZONE, which accepts a column without a cast only for UTC. */
+    private boolean isColumnAtUtc(RexNode time) {
+        return time instanceof RexInputRef
+                && getValue(time).value().type().equals(Type.TIMESTAMP)
+                && getValue(time).origins().equals(Set.of(Origin.LOCAL_TIME));
+    }
+
     private Origin getTimestampOrigin(int lineNumber) {
         if (context.source.readLiteral(lineNumber).type().equals(Type.TIMESTAMPTZ)) {
             return Origin.INSTANT;
@@ -167,7 +177,7 @@ final class ValueOrigins {
                 : origins;
     }
 
-    private static boolean isDateUnit(Expression unit) {
+    static boolean isDateUnit(Expression unit) {
         return unit instanceof Expression.Literal literal
                 && literal.getValue() instanceof String name
                 && name.matches("(?i)(day|week|month|quarter|year|decade|centur|millenni).*");

@@ -7,17 +7,24 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Timestamp;
 import java.sql.Types;
+import java.util.Calendar;
 import java.util.List;
+import java.util.TimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the types that a client such as asyncpg is told before it binds values, and their effect on the rows. */
 @EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
 class InferredTypeDifferentialTest extends ParameterDifferentialFixture {
+    private static final Timestamp NOON = Timestamp.from(NOON_IN_NEW_YORK);
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -95,6 +102,56 @@ class InferredTypeDifferentialTest extends ParameterDifferentialFixture {
                         .isEqualByComparingTo(
                                 readRows(server.getConnection(), sql, field).getFirst());
             }
+        }
+    }
+
+    @Test
+    void aMergedColumnKeepsTheLocalTimeOfItsFirstSide() throws SQLException {
+        String sql = "SELECT id FROM (SELECT id, sold_at AS x FROM sample) s"
+                + " JOIN (SELECT to_timestamp(1767225600 + id * 3600) AS x FROM sample) p USING (x) WHERE x < ? ORDER BY 1";
+        assertRows(sql, NOON, readRows(server.getConnection(), sql, NOON));
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"?::timestamp", "?::timestamp - INTERVAL '1 hour'", "date_trunc('hour', ?::timestamp)"})
+    void aColumnOfInstantsAtUtcIsComparedWithTheFieldsOfATimestamp(String time) throws SQLException {
+        String sql = "SELECT count(*) FROM %s WHERE happened_at AT TIME ZONE 'UTC' < " + time;
+        assertRowsInNewYork(
+                sql.formatted("zoned"),
+                NOON,
+                readRows(newYorkOracle, sql.formatted("(" + ZONED_SAMPLE + ") zoned"), NOON));
+    }
+
+    /** All 24 instants are on one day in UTC, which is the day that the select list returns. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "date_trunc('day', to_timestamp(1767225600 + id * 3600))",
+                "date_trunc('month', sold_at AT TIME ZONE 'UTC')"
+            })
+    void aTruncatedInstantMatchesItsSelectedValue(String key) throws SQLException {
+        try (Statement statement = newYorkConnection.createStatement();
+                ResultSet keys = statement.executeQuery("SELECT DISTINCT " + key + " FROM sample")) {
+            keys.next();
+            Timestamp value = keys.getTimestamp(1, Calendar.getInstance(TimeZone.getTimeZone("America/New_York")));
+            assertRowsInNewYork("SELECT count(*) FROM sample WHERE " + key + " = ?", value, List.of("24"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The type of the column depends on the zone of the session",
+            withExceptions = SQLException.class)
+    void aCachedStatementSurvivesAChangeOfTheTimeZone() throws SQLException {
+        String sql = "SELECT coalesce(sold_at, now()) FROM sample WHERE id = ?";
+        try (Connection database = connectFromZone("America/New_York", getUrl("extended"))) {
+            database.setAutoCommit(false);
+            for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+                assertThat(readRows(database, sql, 9)).hasSize(1);
+            }
+            executeSql(database, "SET LOCAL TIME ZONE 'UTC'");
+            assertThat(readRows(database, sql, 9)).hasSize(1);
         }
     }
 }

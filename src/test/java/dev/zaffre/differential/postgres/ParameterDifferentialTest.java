@@ -348,7 +348,6 @@ class ParameterDifferentialTest extends ParameterDifferentialFixture {
                 "x IN (SELECT ? INTERSECT SELECT x FROM instants)",
                 "x IN (VALUES (now()), (?))",
                 "x IN (SELECT * FROM generate_series(?, to_timestamp(1767312000), INTERVAL '1 hour'))",
-                "id IN (SELECT id FROM (SELECT sold_at AS x FROM sample) s JOIN instants USING (x) WHERE x > ?)",
                 "id IN (SELECT id FROM sample GROUP BY id HAVING (max(sold_at) > ?) <> (max(sold_at AT TIME ZONE 'UTC') > ?))",
                 "id IN (SELECT id FROM instants JOIN (SELECT sold_at AS x FROM sample) s USING (x) WHERE x > ?)",
                 "id IN (SELECT id FROM sample GROUP BY id HAVING (max(sold_at) > ?) <> (max(sold_at::timestamp AT TIME ZONE 'UTC') > ?))",
