@@ -86,6 +86,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A running worker does not restore deleted metadata](emptied-worker-keeps-no-manifests.md)
 - [A scalar subquery could not read a query two levels out](scalar-subquery-two-levels-out.md)
 - [A second cluster was founded by accident](second-cluster-founded-by-accident.md)
+- [A series or an aggregate of pgjdbc's timestamps met instants in UTC](series-of-client-times.md)
 - [A short regular expression exhausted the heap](regex-size.md)
 - [A silent coordinator stopped the repair of copies](silent-coordinator-stopped-repairs.md)
 - [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
@@ -102,6 +103,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A voter of a tested backup stopped the running cluster](voter-of-a-copy-stopped-statements.md)
 - [A warning blamed a table command that nobody had run](warning-blamed-a-table-command.md)
 - [A wide import exceeded `node.memory`](wide-import-exceeded-node-memory.md)
+- [A wide row starved behind slow PostgreSQL readers](wide-row-starved.md)
 - [A worker that was added to a backup replaced the running catalog](added-voter-of-a-copy-replaced-catalog.md)
 - [A worker that was cut off from its peers delayed deletes and failed queries](worker-cut-off-from-peers.md)
 - [A worker without free inodes blocked a repair](worker-without-inodes-blocks-repair.md)
@@ -110,6 +112,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Absent keys enlarged the pipelines of wide Redis rows](absent-keys-enlarged-pipelines.md)
 - [Added sorts blocked a client that read several results in turn](added-sorts-blocked-open-results.md)
 - [Admitted queries failed because others spilled](spills-failed-admitted-queries.md)
+- [After SIGTERM, a PostgreSQL cursor failed at its end](shutdown-closed-open-transactions.md)
 - [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)
 - [An append just after an unmount wrote below the mount point](append-after-unmount.md)
 - [An append of an earlier release was stored again after a drain](earlier-append-repeated-after-drain.md)
@@ -184,6 +187,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Prepared statements and Flight uploads exhausted the heap](client-heap.md)
 - [Queries failed with `LOOKUP_FAILED` after the store had recovered](lookups-failed-after-recovery.md)
 - [Redis evicted rows to buffer a worker's replies](redis-replies-evicted-rows.md)
+- [Regressions of pgjdbc's zone](client-zone-regressions.md)
 - [Regressions of the import fixes](import-fix-regressions.md)
 - [Requests to a Redis Cluster exceeded their limit](redis-cluster-requests-exceeded-limit.md)
 - [Results described as timestamptz shifted dates and local times](zoned-results-with-local-fields.md)
@@ -243,3 +247,5 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [pgjdbc's offset still applied in nested expressions](pgjdbc-offset-in-nested-expressions.md)
 - [pgjdbc's offsets applied in sessions that were in UTC](client-zone-of-session.md)
 - [pgjdbc's timestamps were shifted by the JVM's offset](pgjdbc-timestamp-offset.md)
+- [asyncpg truncated a fraction beside EXTRACT](fraction-truncated-beside-extract.md)
+- [`$1 BETWEEN column AND $2` compared the parameters as text](parameter-bound-compared-as-text.md)
