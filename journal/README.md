@@ -26,6 +26,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A clustered import expanded dictionary strings without a limit](clustered-import-exceeded-memory.md)
 - [A cold cluster admitted queries that then timed out](cold-cluster-admitted-too-much.md)
 - [A command waited a day for a silent coordinator](silent-coordinator-blocks-command.md)
+- [A compaction during a rack's outage moved old rows into one rack](compaction-left-rows-in-one-rack.md)
 - [A comparison with the clock converted text, and missed other spellings](clock-comparison-spellings.md)
 - [A coordinator's stalled disk went unnoticed](coordinator-disk-stall.md)
 - [A damaged copy stayed in service after a repair had failed on it](damaged-repair-source.md)
@@ -54,6 +55,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A lookup table hid a confirmed table](stored-table-hidden-by-lookup-table.md)
 - [A nearly full worker blocked the repair and the drain of another](full-worker-blocks-repair.md)
 - [A nested reference to a correlated WITH query drew other random values](correlated-with-query-drew-again.md)
+- [A new voter had no manifests until its repair ended](new-voter-lacked-manifests.md)
 - [A node with a failed or full disk kept its files and its vote](failed-disk-stays-healthy.md)
 - [A node's warm-up blocked table changes](warm-up-blocked-changes.md)
 - [A parameter lost its offset beside a computed instant](instants-in-every-expression.md)
@@ -104,6 +106,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A warning blamed a table command that nobody had run](warning-blamed-a-table-command.md)
 - [A wide import exceeded `node.memory`](wide-import-exceeded-node-memory.md)
 - [A wide row starved behind slow PostgreSQL readers](wide-row-starved.md)
+- [A worker that returned on a small disk got no substitute](small-disk-got-no-substitute.md)
 - [A worker that was added to a backup replaced the running catalog](added-voter-of-a-copy-replaced-catalog.md)
 - [A worker that was cut off from its peers delayed deletes and failed queries](worker-cut-off-from-peers.md)
 - [A worker without free inodes blocked a repair](worker-without-inodes-blocks-repair.md)
@@ -126,6 +129,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An interrupted `cluster start` with more workers could not be repeated](interrupted-start-archived-voters.md)
 - [An oversized Redis field failed the lookups of other queries](oversized-redis-field-stalled-other-queries.md)
 - [Arrays that drivers inline were refused](inlined-arrays.md)
+- [Identical files of another partition were skipped as a repeat](identical-files-of-another-partition-skipped.md)
 - [asyncpg could not compute with EXTRACT and a parameter](extract-parameter-described-as-bigint.md)
 - [Blocked queries delayed table changes](blocked-queries-delayed-changes.md)
 - [Bound values changed on their way to the planner](bound-values-changed.md)

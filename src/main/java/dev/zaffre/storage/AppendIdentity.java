@@ -12,6 +12,7 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.manifest.NamedRequest;
+import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,9 +29,12 @@ import org.jspecify.annotations.Nullable;
  * REQUEST is a hash of the explicit request id; without one, it is the content id and CONTENT is empty. FILE identifies the
  * source file of an import on the workers, because the set of those files changes with the set of workers. The tags of the
  * release 72eaf68 are only REQUEST, so where that does not decide, a sample of the rows is compared with the stored ones.
+ * Except in the tags of earlier releases, CONTENT is followed by {@code @} and a hash of each {@code column=value} directory of
+ * the source path, whether or not it gave a value.
  */
 final class AppendIdentity {
     private static final String SEPARATOR = Manifest.REQUEST_ID_SEPARATOR;
+    private static final String DIRECTORY_SEPARATOR = "@";
     private static final int CONTENT_FIELD = 1;
     private static final int FILE_FIELD = 2;
 
@@ -87,7 +91,12 @@ final class AppendIdentity {
     /** Adds {@code stored}, the result of {@link FileImport#storeFiles}, to {@code revision} as the rows of this append. */
     void appendFiles(ManifestRevision revision, Manifest stored) {
         String contentId = contentIds.get().getFirst();
-        String prefix = (explicitId == null ? contentId + SEPARATOR : explicitId + SEPARATOR + contentId) + SEPARATOR;
+        String directoryHashes = PartitionPaths.listPartitionDirectories(getSourcePath()).stream()
+                .map(ContentHash::compute)
+                .collect(Collectors.joining(DIRECTORY_SEPARATOR, DIRECTORY_SEPARATOR, ""));
+        String prefix = (explicitId == null ? contentId + SEPARATOR : explicitId + SEPARATOR + contentId)
+                + directoryHashes
+                + SEPARATOR;
         revision.appendFiles(stored.withEntries(stored.entries().stream()
                 .filter(entry -> entry.countRows() > 0)
                 .map(entry -> entry.withRequestIds(
@@ -110,12 +119,12 @@ final class AppendIdentity {
         if (tag.isEmpty() && earlier.get().hasRows()) {
             throw createReuseError(TableAdministration.DELETED_APPEND_REASON);
         }
-        String contentId = tag.map(text -> getField(text, CONTENT_FIELD))
+        String content = tag.map(text -> getField(text, CONTENT_FIELD))
                 .orElseGet(() -> earlier.orElseThrow().contentId());
-        if (!contentId.isEmpty() && !matchesUnlessAbsent(() -> hasContent(table, contentId))) {
+        if (!content.isEmpty() && !matchesUnlessAbsent(() -> hasContent(table, content))) {
             throw createReuseError("it had other files or another predicate");
         }
-        if (contentId.isEmpty() && !matchesUnlessAbsent(() -> hasSampledRow(table, requestId))) {
+        if (content.isEmpty() && !matchesUnlessAbsent(() -> hasSampledRow(table, requestId))) {
             throw createReuseError("it had other files, or nearly all of its rows were deleted");
         }
         return true;
@@ -125,9 +134,28 @@ final class AppendIdentity {
         return !tag.contains(SEPARATOR);
     }
 
-    private boolean hasContent(ManifestIndex table, String contentId) {
-        return contentIds.get().contains(contentId)
+    private boolean hasContent(ManifestIndex table, String content) {
+        return contentIds.get().stream().anyMatch(id -> content.startsWith(id) && isSameSource(table, id, content))
                 || EnumSet.of(Overlap.ALL, Overlap.DELETED).contains(computeOverlap(table));
+    }
+
+    /**
+     * Returns whether the append whose tag has {@code content}, and which was stored under {@code contentId}, had the source of
+     * this one. Any but the first content id omits or adds partition values, so identical files from elsewhere may have it too.
+     */
+    private boolean isSameSource(ManifestIndex table, String contentId, String content) {
+        if (contentId.equals(contentIds.get().getFirst()) || !content.contains(DIRECTORY_SEPARATOR)) {
+            return true;
+        }
+        List<String> directories = PartitionPaths.listValueDirectories(
+                getSourcePath(),
+                Manifest.listStoredColumns(table.getManifest().schema().columns()));
+        return !directories.isEmpty()
+                && directories.stream().map(ContentHash::compute).allMatch(content::contains);
+    }
+
+    private Path getSourcePath() {
+        return Path.of(request.source().directory());
     }
 
     private boolean hasSampledRow(ManifestIndex table, String legacyTag) {
@@ -151,7 +179,9 @@ final class AppendIdentity {
     }
 
     private boolean hasSameFiles(ManifestIndex table) {
-        if (contentIds.get().stream().flatMap(table::streamRequestIds).findAny().isPresent()) {
+        if (contentIds.get().stream()
+                .anyMatch(id -> table.streamRequestIds(id)
+                        .anyMatch(tag -> isSameSource(table, id, getField(tag, CONTENT_FIELD))))) {
             return true;
         }
         // With a predicate, a new file makes the request a correction, but a missing one may also be that of a drained

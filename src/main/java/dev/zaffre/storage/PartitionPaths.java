@@ -172,6 +172,21 @@ final class PartitionPaths {
         return selectDirectories(outer.reversed(), columns);
     }
 
+    /** Returns every {@code column=value} directory of {@code source}, without following symbolic links. */
+    static List<String> listPartitionDirectories(Path source) {
+        return listComponents(source).stream()
+                .filter(PartitionPaths::isPartition)
+                .toList();
+    }
+
+    /** Returns the directories of {@code source} that may give a value to one of {@code columns} or add a column. */
+    static List<String> listValueDirectories(Path source, List<Column> columns) {
+        return Stream.concat(
+                        listOuterDirectories(source, columns).stream(),
+                        listComponents(source).reversed().stream().takeWhile(PartitionPaths::isPartition))
+                .toList();
+    }
+
     /** Returns whether {@code table} is empty, or has had a file below a partition directory for the same column as {@code directoryName}. */
     static boolean namesPartitionColumn(String directoryName, Manifest table) {
         return table.schema().rowCount() == 0

@@ -9,9 +9,11 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.replica.Holdings;
+import dev.zaffre.storage.replica.Holdings.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -70,7 +72,11 @@ final class TableMaintenance {
 
     private void compactTable(TableVersion table, Set<String> drainedWorkerIds) {
         String name = table.getManifest().schema().name();
-        List<List<Manifest.Entry>> inputGroups = Compaction.selectInputs(table.getIndex(), this::isReadable);
+        boolean hasOneRack = isOneRack(holdings.listWorkers().stream()
+                .filter(worker -> !drainedWorkerIds.contains(worker.id()))
+                .toList());
+        List<List<Manifest.Entry>> inputGroups = Compaction.selectInputs(
+                table.getIndex(), entry -> isReadable(entry) && !(hasOneRack && maySpanRacks(entry)));
         if (inputGroups.isEmpty()) {
             return;
         }
@@ -84,7 +90,7 @@ final class TableMaintenance {
         }
     }
 
-    /** Discards a rewrite if another change has meanwhile removed or moved one of its inputs. */
+    /** Discards a rewrite if another change has meanwhile removed or moved one of its inputs, or if it would lose a rack. */
     private ManifestRevision replaceInputs(
             ManifestIndex table, List<List<Manifest.Entry>> inputGroups, List<CompletableFuture<Outputs>> rewrites) {
         ManifestRevision revision = new ManifestRevision(table);
@@ -100,11 +106,36 @@ final class TableMaintenance {
                         "Cannot rewrite {}: {}",
                         inputs.getLast().name(),
                         rewrite.exceptionNow().getMessage());
+            } else if (inputs.stream().anyMatch(this::maySpanRacks)
+                    && rewrite.resultNow().entries().stream()
+                            .anyMatch(output -> isOneRack(listConnectedWorkers(output)))) {
+                inputs.stream().filter(this::maySpanRacks).forEach(input -> failedFileIds.put(input.fileId(), true));
             } else {
                 revision.replaceFiles(inputs, rewrite.resultNow().entries());
             }
         }
         return revision;
+    }
+
+    /** The rack of an absent worker is unknown. */
+    private boolean maySpanRacks(Manifest.Entry entry) {
+        List<Worker> workers = listConnectedWorkers(entry);
+        return entry.workerIds().size() > 1
+                && (workers.size() < entry.workerIds().size() || !isOneRack(workers));
+    }
+
+    private List<Worker> listConnectedWorkers(Manifest.Entry entry) {
+        return entry.workerIds().stream()
+                .map(holdings::findWorker)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** A worker without a rack shares one with no other. */
+    private static boolean isOneRack(List<Worker> workers) {
+        return workers.stream()
+                .allMatch(worker -> !worker.rack().isEmpty()
+                        && worker.rack().equals(workers.getFirst().rack()));
     }
 
     private boolean isReadable(Manifest.Entry entry) {

@@ -9,12 +9,14 @@ import dev.zaffre.storage.manifest.GarbageCollector.Horizon;
 import dev.zaffre.storage.replica.Holdings;
 import dev.zaffre.storage.replica.ReplicaPlan;
 import dev.zaffre.storage.replica.StorageMessages;
+import dev.zaffre.storage.replica.StorageMessages.FileCopy;
 import dev.zaffre.storage.replica.StorageMessages.Instructions;
 import dev.zaffre.storage.replica.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +38,9 @@ final class WorkerReports {
     private final Holdings holdings;
     private final Duration restoreDelay;
     private final Set<String> refusedWorkerIds = ConcurrentHashMap.newKeySet();
+
+    /** The workers that had no space for one of their files at their last reports. */
+    private final Set<String> fullWorkerIds = ConcurrentHashMap.newKeySet();
 
     @GuardedBy("this")
     private @Nullable CachedPlan cachedPlan;
@@ -98,13 +103,19 @@ final class WorkerReports {
         Set<String> blobIds =
                 isVoter || !report.blobIds().isEmpty() ? tables.getState().listBlobIds() : Set.of();
         Set<Long> fileIds = Sets.union(worker.heldFileIds(), report.damagedFileIds());
+        // The cached plan may include a version that has just lost its last pin.
+        List<FileCopy> missingFiles = plan.listMissingFiles(workerId).stream()
+                .filter(copy -> pins.isReferenced(copy.fileId()))
+                .toList();
+        if (missingFiles.stream().anyMatch(copy -> plan.lacksSpace(workerId, copy.fileId()))) {
+            fullWorkerIds.add(workerId);
+        } else {
+            fullWorkerIds.remove(workerId);
+        }
         return new Instructions(
                 hasTables && catalog.isWorkerRecorded(workerId, tables.getState()),
                 tables.getState().drainedWorkerIds().contains(workerId) ? pins.countPinsThatMayUse(workerId) : 1,
-                // The cached plan may include a version that has just lost its last pin.
-                plan.listMissingFiles(workerId).stream()
-                        .filter(copy -> pins.isReferenced(copy.fileId()))
-                        .toList(),
+                missingFiles,
                 isVoter ? Sets.difference(blobIds, report.blobIds()) : Set.of(),
                 horizon == null
                         ? null
@@ -127,7 +138,14 @@ final class WorkerReports {
                 || now - cachedPlan.creationNanos() > PLAN_LIFETIME_NANOS) {
             Set<String> drainedIds = tables.getState().drainedWorkerIds();
             cachedPlan = new CachedPlan(
-                    new ReplicaPlan(pins.listManifestsInUse(tables), drainedIds, holdings, restoreDelay), tables, now);
+                    new ReplicaPlan(
+                            pins.listManifestsInUse(tables),
+                            drainedIds,
+                            Set.copyOf(fullWorkerIds),
+                            holdings,
+                            restoreDelay),
+                    tables,
+                    now);
         }
         return cachedPlan.plan();
     }

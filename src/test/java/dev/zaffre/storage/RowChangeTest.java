@@ -138,6 +138,37 @@ class RowChangeTest {
     }
 
     @Test
+    void identicalFilesBelowAnotherOuterPartitionAreNoRepeat() {
+        String query = "SELECT 300 AS id";
+        append(writeSource("staging/batch", query), null, null);
+        append(writeSource("staging/batch", query), null, "named");
+        append(writeSource("day=2", "SELECT 301 AS id"), null, null);
+        Source source = writeSource("day=6/batch", query);
+
+        assertThatThrownBy(() -> append(source, null, "named")).hasMessageContaining("it had other files");
+        assertThat(append(source, null, null).appendedRowCount()).isEqualTo(1);
+        assertThat(append(source, null, null)).isEqualTo(REPEAT);
+        assertThat(delete("\"day\" = 6")).isEqualTo(1);
+    }
+
+    @Test
+    void anAppendIsRecognizedAfterItsOuterDirectoryHasBecomeAPartition() {
+        String query = "SELECT 300 AS id";
+        Source source = writeSource("attempt=1/day=5/batch", query);
+        append(source, null, null);
+        append(source, null, "named");
+        append(writeSource("day=2", "SELECT 301 AS id"), null, null);
+
+        assertThat(append(source, null, null)).isEqualTo(REPEAT);
+        assertThat(append(source, null, "named")).isEqualTo(REPEAT);
+        assertThat(append(writeSource("attempt=2/day=5/batch", query), null, null))
+                .isEqualTo(REPEAT);
+        assertThat(append(writeSource("attempt=1/day=6/batch", query), null, null)
+                        .appendedRowCount())
+                .isEqualTo(1);
+    }
+
+    @Test
     void anAppendOnTheWorkersIsNotStoredAgainAfterADrain() {
         for (int index = 0; index < 3; index++) {
             writeSource("worker-" + index + "/load", selectIds(300 + index, 301 + index));

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UpgradeTest {
     private static final String FIXTURE =
@@ -132,6 +133,22 @@ class UpgradeTest {
                             .isRepeat())
                     .isTrue();
             assertThat(cluster.readTable("t")).hasSize(5);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("The previous release did not record a partition directory that named no column")
+    void identicalFilesOfAnotherPartitionAreNoRepeatOfThePreviousRelease(@TempDir Path root) throws IOException {
+        Path original = Path.of("src/test/resources/appends-format-4/day=1").toAbsolutePath();
+        Path copy = Files.createDirectory(root.resolve("day=9"));
+        Files.copy(original.resolve("a.parquet"), copy.resolve("a.parquet"));
+        Append request = new Append("t", new Source(copy.toString(), false, 0), null, null);
+        try (StorageCluster cluster = new StorageCluster(root)) {
+            var _ = repeatAppend(cluster, original, false, null);
+
+            assertThat(cluster.call(WRITER, TableAdministration.APPEND_ROWS, request)
+                            .isRepeat())
+                    .isFalse();
         }
     }
 

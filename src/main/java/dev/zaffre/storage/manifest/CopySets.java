@@ -92,7 +92,8 @@ public final class CopySets {
             List<String> holderIds,
             Predicate<String> canHold) {
         List<String> assignedIds = entry.workerIds();
-        Optional<String> source = Stream.concat(assignedIds.stream(), holderIds.stream())
+        Optional<String> source = Stream.concat(
+                        assignedIds.stream().filter(id -> !lostIds.contains(id)), holderIds.stream())
                 .filter(this::containsWorker)
                 .findFirst();
         if (source.isEmpty()) {

@@ -70,6 +70,7 @@ public final class Reconciler {
     private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
     private final Duration recoveryTimeout;
     private final long repairRate;
+    private volatile long roundStartNanos = System.nanoTime();
 
     /**
      * {@code recoveryTimeout} is how long the catch-up waits for a source of a missing file. After the catch-up the worker
@@ -113,6 +114,7 @@ public final class Reconciler {
             verified.complete(true);
         });
         executor.execute(() -> runRounds(roundInterval));
+        executor.execute(() -> pullBlobsDuringLongRounds(roundInterval));
     }
 
     public FileStore getFiles() {
@@ -207,11 +209,36 @@ public final class Reconciler {
                 Duration interval = caughtUp.isDone() ? roundInterval : CATCH_UP_ROUND_INTERVAL;
                 var _ = roundRequests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
                 roundRequests.drainPermits();
+                roundStartNanos = System.nanoTime();
                 runStep(this::runRound);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** The loss of a voter starts a repair, which may take hours, and then makes another worker a voter. */
+    private void pullBlobsDuringLongRounds(Duration roundInterval) {
+        try {
+            while (true) {
+                long observedStartNanos = roundStartNanos;
+                Thread.sleep(roundInterval);
+                if (roundStartNanos == observedStartNanos
+                        && catalog.listVoterIds().contains(catalog.getSelf().id())) {
+                    runStep(() -> pullMissingBlobs(reporter.reportToAll()));
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void pullMissingBlobs(Map<Connection, @Nullable Instructions> responses) {
+        responses.forEach((coordinator, instructions) -> {
+            if (instructions != null) {
+                runStep(() -> blobs.pullBlobs(instructions.missingBlobIds(), coordinator));
+            }
+        });
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // completeOnTimeout returns its receiver.
@@ -231,11 +258,7 @@ public final class Reconciler {
         if (groupResponses.size() == responses.size() && reporter.includesEveryCoordinator(responses.keySet())) {
             runStep(() -> deleteGarbage(applicable, responses.size()));
         }
-        responses.forEach((coordinator, instructions) -> {
-            if (instructions != null) {
-                runStep(() -> blobs.pullBlobs(instructions.missingBlobIds(), coordinator));
-            }
-        });
+        pullMissingBlobs(responses);
         boolean isComplete = copyMissingFiles(applicable);
         if (wasVerified
                 && !caughtUp.isDone()

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.replica;
 
+import com.google.common.collect.Sets;
 import dev.zaffre.storage.manifest.CopySets;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which workers should hold each file of the tables in use: those that the manifest assigns, and a substitute for each
- * of them that is lost. Building a plan visits only the files that need a substitute.
+ * of them that is lost or has no space for the file. Building a plan visits only the files of such workers.
  */
 public final class ReplicaPlan {
     private final List<ManifestIndex> manifests;
@@ -24,9 +25,13 @@ public final class ReplicaPlan {
     private final CopySets ring;
     private final Map<String, Set<Long>> substitutedFileIdsByWorkerId = new HashMap<>();
 
-    /** If several of {@code manifests} list a file, the first one places it. */
+    /** If several of {@code manifests} list a file, the first one places it. For {@code fullWorkerIds}, see {@link #lacksSpace}. */
     public ReplicaPlan(
-            List<ManifestIndex> manifests, Set<String> drainedWorkerIds, Holdings holdings, Duration restoreDelay) {
+            List<ManifestIndex> manifests,
+            Set<String> drainedWorkerIds,
+            Set<String> fullWorkerIds,
+            Holdings holdings,
+            Duration restoreDelay) {
         this.manifests = manifests;
         this.holdings = holdings;
         ring = Holdings.createRing(holdings.listWorkers().stream()
@@ -38,7 +43,9 @@ public final class ReplicaPlan {
                     .collect(Collectors.toSet());
             Stream.concat(
                             manifest.listUnderAssignedEntries().stream(),
-                            lostIds.stream().flatMap(workerId -> manifest.listEntries(workerId).stream()))
+                            Sets.union(lostIds, fullWorkerIds).stream()
+                                    .flatMap(workerId -> manifest.listEntries(workerId).stream()
+                                            .filter(entry -> lostIds.contains(workerId) || !canHold(workerId, entry))))
                     .filter(this::isPlacedBy)
                     .forEach(entry ->
                             addSubstitutes(entry, manifest.getManifest().replicaCount(), lostIds));
@@ -56,6 +63,13 @@ public final class ReplicaPlan {
                 .distinct()
                 .map(fileId -> new FileCopy(fileId, holdings.listSources(fileId)))
                 .toList();
+    }
+
+    /** Returns whether the file is assigned to the worker, which is connected but can neither serve nor store it. */
+    public boolean lacksSpace(String workerId, long fileId) {
+        Manifest.Entry entry = findEntry(fileId);
+        Holdings.Worker worker = holdings.findWorker(workerId);
+        return entry != null && worker != null && entry.workerIds().contains(workerId) && !worker.canHold(entry);
     }
 
     /** Returns whether the file is in use, and every worker that it is assigned to holds it, so this one need not. */
@@ -92,7 +106,10 @@ public final class ReplicaPlan {
 
     private void addSubstitutes(Manifest.Entry entry, int replicaCount, Set<String> lostIds) {
         long fileId = entry.fileId();
-        ring.selectSubstitutes(entry, replicaCount, lostIds, holdings.getHolders(fileId), id -> canHold(id, entry))
+        Set<String> replacedIds = entry.workerIds().stream()
+                .filter(id -> lostIds.contains(id) || lacksSpace(id, fileId))
+                .collect(Collectors.toSet());
+        ring.selectSubstitutes(entry, replicaCount, replacedIds, holdings.getHolders(fileId), id -> canHold(id, entry))
                 .forEach(workerId -> substitutedFileIdsByWorkerId
                         .computeIfAbsent(workerId, _ -> new LinkedHashSet<>())
                         .add(fileId));
