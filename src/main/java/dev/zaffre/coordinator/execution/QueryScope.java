@@ -41,12 +41,11 @@ final class QueryScope {
         return Futures.getResult(future);
     }
 
-    /** Like {@link #await(CompletableFuture)}, but runs {@code check}, which may throw, every second. */
+    /** Like {@link #await(CompletableFuture)}, but runs {@code check}, which may throw, at once and then every second. */
     <T extends @Nullable Object> T await(CompletableFuture<T> future, Runnable check) {
-        while (!future.isDone()) {
+        do {
             check.run();
-            await(future.handle((_, _) -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS));
-        }
+        } while (!await(future.handle((_, _) -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS)));
         return await(future);
     }
 
