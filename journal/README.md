@@ -88,6 +88,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A running worker does not restore deleted metadata](emptied-worker-keeps-no-manifests.md)
 - [A scalar subquery could not read a query two levels out](scalar-subquery-two-levels-out.md)
 - [A second cluster was founded by accident](second-cluster-founded-by-accident.md)
+- [A second link made a repeated append store its rows again](second-link-repeated-append.md)
 - [A series or an aggregate of pgjdbc's timestamps met instants in UTC](series-of-client-times.md)
 - [A short regular expression exhausted the heap](regex-size.md)
 - [A silent coordinator stopped the repair of copies](silent-coordinator-stopped-repairs.md)
@@ -116,6 +117,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Added sorts blocked a client that read several results in turn](added-sorts-blocked-open-results.md)
 - [Admitted queries failed because others spilled](spills-failed-admitted-queries.md)
 - [After SIGTERM, a PostgreSQL cursor failed at its end](shutdown-closed-open-transactions.md)
+- [An added worker got no files beside a delete](added-worker-got-no-files-beside-delete.md)
 - [An administrator's cancellation was reported as the client's](administrator-cancellation-message.md)
 - [An append just after an unmount wrote below the mount point](append-after-unmount.md)
 - [An append of an earlier release was stored again after a drain](earlier-append-repeated-after-drain.md)
@@ -130,6 +132,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An oversized Redis field failed the lookups of other queries](oversized-redis-field-stalled-other-queries.md)
 - [Arrays that drivers inline were refused](inlined-arrays.md)
 - [Identical files of another partition were skipped as a repeat](identical-files-of-another-partition-skipped.md)
+- [The row sample missed appends of an earlier release](row-sample-missed-earlier-append.md)
+- [Two drains beside appends left too few workers](concurrent-drains-left-too-few-workers.md)
 - [asyncpg could not compute with EXTRACT and a parameter](extract-parameter-described-as-bigint.md)
 - [Blocked queries delayed table changes](blocked-queries-delayed-changes.md)
 - [Bound values changed on their way to the planner](bound-values-changed.md)

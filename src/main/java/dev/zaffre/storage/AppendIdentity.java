@@ -214,13 +214,17 @@ final class AppendIdentity {
                 .filter(entry -> entry.countRows() > 0)
                 .map(entry -> computeFileField(entry.requestIds()))
                 .collect(Collectors.toSet());
-        long storedCount = Stream.concat(table.streamRequestIds(""), table.getManifest().deletedRequestIds().stream())
+        Set<String> storedFields = Stream.concat(
+                        table.streamRequestIds(""), table.getManifest().deletedRequestIds().stream())
                 .map(tag -> getField(tag, FILE_FIELD))
-                .filter(field -> !field.isEmpty() && fields.contains(field))
-                .distinct()
-                .count();
+                .collect(Collectors.toSet());
+        long storedCount = fields.stream().filter(storedFields::contains).count();
         if (storedCount == 0) {
-            return Overlap.NONE;
+            // A new link to a stored file may have taken the place of the one that named it.
+            boolean hasStoredLink = shards.listLinkFileIds().stream()
+                    .map(id -> computeFileField(List.of(Long.toHexString(id))))
+                    .anyMatch(storedFields::contains);
+            return hasStoredLink ? Overlap.PARTIAL : Overlap.NONE;
         }
         if (storedCount < fields.size()) {
             return Overlap.PARTIAL;

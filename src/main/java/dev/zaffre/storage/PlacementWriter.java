@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -42,6 +43,9 @@ import java.util.stream.Collectors;
  */
 final class PlacementWriter {
     private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Steady deletes or compactions may rewrite a file of a table during every attempt to move it. */
+    private static final int MAX_INCOMPLETE_MOVE_COUNT = 3;
 
     /** Is given the files in table order. */
     interface Placement {
@@ -275,9 +279,16 @@ final class PlacementWriter {
         // drain
         // until its worker has no files.
         Set<String> movedTableNames = new HashSet<>();
+        Map<String, Integer> incompleteMoveCounts = new HashMap<>();
+        Set<String> previousDrainedIds = Set.of();
         while (true) {
             TableSet base = change.readLatestTables();
             Set<String> drainedIds = updateDrainedIds.apply(base.getState().drainedWorkerIds());
+            // After a concurrent drain, too few workers may remain for a table that was moved.
+            if (!drainedIds.equals(previousDrainedIds)) {
+                movedTableNames.clear();
+                previousDrainedIds = drainedIds;
+            }
             List<Manifest> remainingTables = base.listManifests().stream()
                     .filter(manifest ->
                             !movedTableNames.contains(manifest.schema().name()))
@@ -307,8 +318,10 @@ final class PlacementWriter {
                 if (!latest.equals(base.findTable(name))
                         && latest.filter(table -> table.getManifest().isModified())
                                 .isPresent()) {
-                    commitParts(base.getReadableTable(name), manifest);
-                    movedTableNames.add(name);
+                    boolean isComplete = commitParts(base.getReadableTable(name), manifest);
+                    if (isComplete || incompleteMoveCounts.merge(name, 1, Integer::sum) >= MAX_INCOMPLETE_MOVE_COUNT) {
+                        movedTableNames.add(name);
+                    }
                 }
             }
         }
@@ -324,9 +337,11 @@ final class PlacementWriter {
 
     /**
      * Commits the moves from {@code base} to {@code moved} for a table whose rows change meanwhile. One commit of all parts could
-     * conflict forever, whereas that of one part competes with an append on equal terms.
+     * conflict forever, whereas that of one part competes with an append on equal terms. Returns false if a file to move was
+     * rewritten or reassigned meanwhile.
      */
-    private void commitParts(TableVersion base, Manifest moved) throws IOException {
+    private boolean commitParts(TableVersion base, Manifest moved) throws IOException {
+        AtomicBoolean isComplete = new AtomicBoolean(true);
         for (ManifestPart part : moved.parts()) {
             List<Manifest.Entry> entries = part.entries().stream()
                     .filter(entry -> !entry.equals(base.getIndex().findEntry(entry.fileId())))
@@ -341,12 +356,15 @@ final class PlacementWriter {
                         Manifest.Entry current = latest.getIndex().findEntry(entry.fileId());
                         if (current != null && current.equals(base.getIndex().findEntry(entry.fileId()))) {
                             revision.replaceFiles(List.of(current), List.of(entry));
+                        } else {
+                            isComplete.set(false);
                         }
                     }
                     return revision;
                 });
             }
         }
+        return isComplete.get();
     }
 
     /** Returns the manifests that change. It skips {@code completedCopies}, so that a repetition can finish between two appends. */

@@ -2,6 +2,7 @@ package dev.zaffre.storage;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
@@ -19,9 +20,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Evenly spaced rows of one split of a source file, by which a table's copy of that split is recognized.
+ * Evenly distributed rows of one split of a source file, by which a table's copy of that split is recognized.
  *
- * @param hashedColumns the table's columns that the file stores; releases differ in the partition columns that they add
+ * @param hashedColumns the table's columns that the file stores; releases differ in the partition columns that they add,
+ *     and in the columns of {@link #mayHaveSentinelTimestamps}
  * @param rowHashes the hash of {@code hashedColumns} for each sampled row
  * @param statistics of the split, also for its partition columns
  */
@@ -36,10 +38,14 @@ record RowSample(List<Column> hashedColumns, Set<Long> rowHashes, Map<String, Ch
         Map<String, ChunkStatistics> statistics = new HashMap<>();
         for (Column column : columns) {
             try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-                statistics.put(column.name(), ColumnStatistics.compute(readColumn.apply(column, memory), rowCount));
+                Vector values = readColumn.apply(column, memory);
+                if (!mayHaveSentinelTimestamps(values, rowCount)) {
+                    statistics.put(column.name(), ColumnStatistics.compute(values, rowCount));
+                }
             }
         }
         List<Column> hashedColumns = columns.stream()
+                .filter(column -> statistics.containsKey(column.name()))
                 .filter(column ->
                         SchemaMerger.findName(file.columnNames(), column.name()).isPresent())
                 .toList();
@@ -52,10 +58,24 @@ record RowSample(List<Column> hashedColumns, Set<Long> rowHashes, Map<String, Ch
                 statistics);
     }
 
-    /** Returns at most {@code limit} evenly spaced indexes below {@code size}. */
+    /** The release 72eaf68 stored the NaT of pandas, which is now NULL, and infinite nanoseconds as finite timestamps. */
+    private static boolean mayHaveSentinelTimestamps(Vector values, int rowCount) {
+        return values.type().equals(Type.TIMESTAMP)
+                && IntStream.range(0, rowCount)
+                        .anyMatch(row -> values.isNull(row) || Math.abs(values.getLong(row)) == Long.MAX_VALUE);
+    }
+
+    /**
+     * Returns a pseudo-random index from each of at most {@code limit} equal ranges below {@code size}. A fixed stride would select
+     * only one value of a periodic column.
+     */
     static IntStream selectIndexes(int size, int limit) {
         int count = Math.min(size, limit);
-        return IntStream.range(0, count).map(index -> (int) ((long) index * size / count));
+        return IntStream.range(0, count).map(index -> {
+            int start = (int) ((long) index * size / count);
+            int end = (int) ((index + 1L) * size / count);
+            return start + Math.floorMod(Hashing.combine(size, index), end - start);
+        });
     }
 
     /** Returns the hash of each row. Only one column is in memory at a time. */

@@ -142,6 +142,11 @@ final class ShardImport implements FileImport {
         return merged.rowSamples();
     }
 
+    /** Returns the ids that the source files have under every link to them, also those that this import leaves out. */
+    Set<Long> listLinkFileIds() {
+        return merged.earlierFileIds().getOrDefault(SourceTable.DUPLICATE_LINKS_NAMING, Set.of());
+    }
+
     /** Returns the converted files. In an append, the request id of each identifies its Parquet file. */
     List<Manifest.Entry> listEntries() {
         return merged.manifest().entries();

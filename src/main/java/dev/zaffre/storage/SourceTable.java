@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory of Parquet files that form one table, read outside any query. Thread-safe. */
 public final class SourceTable {
+    /** The key of {@link #getEarlierFileIds} for the naming that includes every link to a file. */
+    static final String DUPLICATE_LINKS_NAMING = "duplicate links";
+
     /** A much larger file is stored as several, so that all cores convert it and several workers scan it. */
     private static final long SLICE_ROW_COUNT = 1 << 20;
 
@@ -107,7 +110,7 @@ public final class SourceTable {
             earlierNames.put(outer + " with duplicate links", nameFiles.apply(namesWithDuplicates, outer));
         }
         if (options.isAppend()) {
-            earlierNames.put("duplicate links", nameFiles.apply(namesWithDuplicates, options.outerPartitions()));
+            earlierNames.put(DUPLICATE_LINKS_NAMING, nameFiles.apply(namesWithDuplicates, options.outerPartitions()));
             earlierNames.put(
                     "final targets",
                     nameFiles.apply(PartitionPaths.nameFiles(directory, paths, false), options.outerPartitions()));
@@ -221,7 +224,7 @@ public final class SourceTable {
         return earlierFileIds;
     }
 
-    /** Returns samples of evenly spaced splits if the table has appends of the release 72eaf68, and otherwise none. */
+    /** Returns samples of evenly distributed splits if the table has appends of the release 72eaf68, and otherwise none. */
     List<RowSample> sampleRows() {
         if (options.legacyPrefixes().isEmpty()) {
             return List.of();

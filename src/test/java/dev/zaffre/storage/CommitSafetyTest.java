@@ -13,6 +13,7 @@ import dev.zaffre.storage.TableAdministration.TableChange;
 import dev.zaffre.storage.WorkerAdministration.WorkerChange;
 import dev.zaffre.storage.manifest.CatalogFile;
 import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.storage.replica.BlockingHandlers;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
@@ -390,6 +391,64 @@ class CommitSafetyTest {
 
         assertThat(appendCount).hasValueLessThan(10);
         assertThat(cluster.readTable("t")).hasSize(fileCount * (1 + appendCount.get()));
+    }
+
+    @Test
+    void aDrainBesideAnAppendIsRefusedAfterAConcurrentDrain() {
+        cluster.startNodes(3);
+        addTable("t", writeSource(1, 2));
+        String holderId = findHolderId();
+        String otherId = holderId.equals("worker-0") ? "worker-1" : "worker-0";
+        Append append = new Append("t", writeSource(2, 2), null, null);
+        AtomicInteger probeCount = new AtomicInteger();
+        try (Transport client = TestNodes.startTransport("client")) {
+            new BlockingHandlers(client, Thread::startVirtualThread).register(ClientProbe.PROBE_CLIENT, (_, _) -> {
+                switch (probeCount.incrementAndGet()) {
+                    case 1 -> cluster.call(WRITER, TableAdministration.APPEND_ROWS, append);
+                    case 2 -> cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerChange(otherId));
+                    default -> {}
+                }
+                return Empty.INSTANCE;
+            });
+
+            assertThatThrownBy(() -> client.connect(cluster.getWriterAddress())
+                            .call(WorkerAdministration.DRAIN_WORKER, new WorkerChange(holderId), TIMEOUT)
+                            .join())
+                    .hasMessageContaining("needs 2 replicas");
+        }
+
+        cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", writeSource(3, 2), null, null));
+        assertThat(cluster.readTable("t")).hasSize(3);
+    }
+
+    @Test
+    void anAddedWorkerGetsItsShareOfFilesThatWereRewrittenMeanwhile() {
+        cluster.startNodes(2);
+        Path directory = root.resolve("source");
+        for (int index = 0; index < 6; index++) {
+            DuckDb.writeParquet(directory.resolve(index + ".parquet"), "SELECT range AS id FROM range(2)");
+        }
+        addTable("t", new Source(directory.toString(), false, 1));
+        cluster.startWorker("worker-2");
+        cluster.waitUntilCaughtUp("worker-2");
+        AtomicInteger probeCount = new AtomicInteger();
+        try (Transport client = TestNodes.startTransport("client")) {
+            new BlockingHandlers(client, Thread::startVirtualThread).register(ClientProbe.PROBE_CLIENT, (_, _) -> {
+                if (probeCount.incrementAndGet() == 1) {
+                    cluster.call(
+                            WRITER, TableAdministration.DELETE_ROWS, new TableAdministration.Deletion("t", "id = 0"));
+                }
+                return Empty.INSTANCE;
+            });
+
+            assertThat(client.connect(cluster.getWriterAddress())
+                            .call(WorkerAdministration.ADD_WORKER, new WorkerChange("worker-2"), TIMEOUT)
+                            .join()
+                            .fileCount())
+                    .isEqualTo(2);
+        }
+
+        assertThat(cluster.readTable("t")).hasSize(6);
     }
 
     /** Appends {@code source} before each of the first nine probes of {@code client} is answered. */

@@ -169,6 +169,20 @@ class RowChangeTest {
     }
 
     @Test
+    void aSecondLinkToAnAppendedDirectoryDoesNotStoreItAgain() throws IOException {
+        Path export = Path.of(writeSource("export/day=3", selectIds(300, 310)).directory());
+        Path incoming = Files.createDirectory(root.resolve("incoming"));
+        Files.createSymbolicLink(incoming.resolve("monday"), export);
+        Source source = new Source(incoming.toString(), true, 0);
+        append(source, null, null);
+
+        Files.createSymbolicLink(incoming.resolve("latest"), export);
+
+        assertThatThrownBy(() -> append(source, null, null)).hasMessageContaining("already appended");
+        assertThat(readIds()).hasSize(310);
+    }
+
+    @Test
     void anAppendOnTheWorkersIsNotStoredAgainAfterADrain() {
         for (int index = 0; index < 3; index++) {
             writeSource("worker-" + index + "/load", selectIds(300 + index, 301 + index));
