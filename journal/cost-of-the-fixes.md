@@ -1,6 +1,27 @@
 # Cost of the fixes
 
-I compared `72eaf68`, before the bug fixes, with `09f56d2`, and tuned nothing. Later commits were not measured.
+I compared `72eaf68`, before the bug fixes, with `09f56d2` and later with `23d431a`, by the same [method](#method), and tuned nothing.
+
+## At `23d431a`
+
+**The window export takes 2.2 times as long, and E1 1.3 times.** E1 is spooled as fast as before, so its time is lost in fetching; I did not look for the cause.
+The ranges of `steady` and of the append overlap. No query failed or was refused, and none of 401 checked answers was wrong.
+
+| ms | `72eaf68`, runs 1 / 2 / 3 | `23d431a`, runs 1 / 2 / 3 | ratio of medians |
+| --- | --- | --- | --- |
+| Window export, last row | 389 / 415 / 399 | 722 / 863 / 951 | 2.16 |
+| Window export, first page | 98.1 / 128 / 106 | 132 / 150 / 134 | 1.26 |
+| Window export, `SPOOLED` | 302 / 312 / 313 | 716 / 859 / 946 | 2.75 |
+| E1, last row | 1,243 / 1,321 / 1,393 | 1,608 / 1,747 / 1,676 | 1.27 |
+| E1, `SPOOLED` | 749 / 723 / 841 | 767 / 816 / 773 | 1.03 |
+| Dashboard p50 | 23.7 / 20.3 / 21.1 | 21.7 / 23.0 / 24.4 | 1.09 |
+| Dashboard p99, with the cold start | 4,452 / 933 / 1,239 | 1,144 / 2,016 / 1,750 | 1.41 |
+| Analyst first page p50 | 60.8 / 51.6 / 51.1 | 51.7 / 54.3 / 55.9 | 1.05 |
+| Analyst first page p99 | 16,794 / 7,913 / 9,341 | 6,479 / 10,183 / 10,891 | 1.09 |
+| Fast export last row p50 | 1,759 / 1,035 / 1,021 | 1,320 / 2,428 / 1,969 | 1.90 |
+| `table append` of 100,000 rows | 928 / 1,557 / 1,281 | 1,029 / 1,294 / 1,185 | 0.93 |
+
+## At `09f56d2`
 
 **The export of a partitioned window takes 2.5 times as long**, its first page 3.6 times as long, and it uses 35% more CPU. For `steady`,
 the E1 export and an append, the ranges of the two commits overlap; three runs cannot exclude a small cost there.
@@ -8,7 +29,7 @@ the E1 export and an append, the ranges of the two commits overlap; three runs c
 No query failed or was refused. Of the 495 sampled answers of `steady`, the oracle checked 400 within its time limit (199 of `72eaf68`, 201
 of `09f56d2`), and none was wrong. The two exports had equal row counts on both commits; their values were not checked.
 
-## A window export of 8.2M rows
+### A window export of 8.2M rows
 
 Each run executes the statement three times. Its plans differ only in the sort by all columns and the merge, which
 [let the result resume](unordered-results-did-not-resume.md) after the loss of a worker. I did not time that fix apart from the others.
@@ -22,7 +43,7 @@ Each run executes the statement three times. Its plans differ only in the sort b
 | `SPOOLED`, median, ms | 302 / 323 / 344 | 1,126 / 1,110 / 1,182 | 3.49 |
 | CPU of the nodes, all three executions, s | 15.5 / 15.7 / 15.6 | 21.0 / 20.3 / 22.1 | 1.35 |
 
-## The `steady` mix
+### The `steady` mix
 
 The 61 s begin on a cold cluster, and the analysts start over the first minute. Each run completed 4,830 dashboard queries. The very
 first run, of `72eaf68`, was much slower in its first 30 s than the other five; I did not look for the cause. Ratios below 1 are
@@ -50,7 +71,7 @@ not evidence of a gain.
 | Slow export first page p99, ms | 14,393 / 7,060 / 8,960 | 7,311 / 8,288 / 8,867 | 0.93 |
 | CPU of the nodes, s | 665.9 / 528.1 / 568.9 | 524.4 / 529.2 / 524.5 | 0.92 |
 
-## An E1 export of 49.9M rows, an append, and the cluster
+### An E1 export of 49.9M rows, an append, and the cluster
 
 Each run executes E1 three times, as Arrow with four parallel fetches, and appends once.
 

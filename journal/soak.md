@@ -69,3 +69,11 @@ which [needed the memory that blocked queries hold](blocked-queries-delayed-chan
 
 The coordinator's resident memory was 222, 529 and 986 MB at the three samples, with a live heap of 21, 52 and 60 MB. A worker's was 141, 353 and 749 MB.
 The histograms show only bounded caches growing, but three samples do not show that resident memory levels off.
+
+## On eight cores
+
+Seed 1 ran unchanged on `baeade3`, on eight cores of a busy machine: 122,081 queries, 12,671 changes, 165 faults and no violation. The slowest change took 14.0 s.
+
+Resident memory was sampled every two minutes. The coordinator's reached about 1.5 GB after 14 minutes, and then moved between 1.3 and 1.8 GB; it was
+966 MB after the last full collection, with a live heap of 51 MB, as after the first minute. A worker's grew with its cache, ever more slowly, and stayed between 1.3 and 1.4 GB
+for the last 14 minutes. `node.memory` was 3 GB.
