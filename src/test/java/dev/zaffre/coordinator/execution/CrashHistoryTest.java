@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,29 @@ class CrashHistoryTest {
                     endWorker("worker-1", RUN_TIME);
                 })
                 .isInstanceOf(FinalFailure.class);
+    }
+
+    @Test
+    void lossesWithinTenSecondsFailNoStage() {
+        AtomicLong seconds = new AtomicLong();
+        CrashIsolation isolation = new CrashIsolation(() -> TimeUnit.SECONDS.toNanos(seconds.get()));
+        WorkerSession lostWorker = startWorker("worker-1");
+        lostWorker.getConnection().close("lost");
+        endWorker("worker-0", RUN_TIME);
+        assertThat(endWorker("worker-1", RUN_TIME)).isPositive();
+        isolation.recordLoss(lostWorker);
+        AtomicBoolean isThirdLossPending = new AtomicBoolean(true);
+
+        // Only a loss during the isolated attempt fails the stage, so the third must precede the turn.
+        isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), new CompletableFuture<Void>(), () -> {
+            if (seconds.addAndGet(4) == 8) {
+                isolation.recordLoss(lostWorker);
+                isThirdLossPending.set(false);
+            }
+        });
+
+        assertThat(isThirdLossPending).isFalse();
+        assertThat(seconds).hasValueGreaterThanOrEqualTo(18);
     }
 
     @Test

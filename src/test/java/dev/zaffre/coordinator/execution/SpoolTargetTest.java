@@ -115,26 +115,42 @@ class SpoolTargetTest {
                 .hasSize(Math.clamp(SPLIT_COUNT * ROWS_PER_SPLIT - offset, 0, limit));
     }
 
-    @Property(tries = 2)
-    void aLimitTakesRowsFromOtherSplitsOnlyIfItsSubqueryIsUnchanged(@ForAll boolean isUnchanged) {
+    @Example
+    void aLimitOverARebuiltRepeatableSubqueryDropsExactlyTheSpooledRows() {
+        SpoolTarget target = resumeLimit(createPlan(false), 2);
+        FrameSink sink = openSink(target);
+
+        writeFrame(sink, ResultSources.createSourceId(0, 0), List.of(5L, 1L, 6L), false);
+        sink.finish(SplitCoverage.NONE);
+
+        assertThat(writer.values).containsExactly(1L, 5L, 6L);
+    }
+
+    /** Delivers the row 1 of a limit of 3 over {@code subquery}, whose image then gets {@code contentHash} instead of 1. */
+    private SpoolTarget resumeLimit(QueryPlan subquery, long contentHash) {
         QueryPlan unlimited = createPlan(false);
         List<Fragment> fragments = new ArrayList<>(unlimited.fragments());
         Fragment root = fragments.removeLast();
         fragments.add(root.withRoot(new PlanNode.Limit(root.root(), 0, 3)));
-        QueryPlan plan = unlimited.withParts(
-                List.of(new ImageSpec.QueryImage(0, SortBoundariesTest.createPlan(RANDOM_SORT, "merge"), List.of())),
-                fragments);
+        QueryPlan plan = unlimited.withParts(List.of(new ImageSpec.QueryImage(0, subquery, List.of())), fragments);
         SpoolTarget target = new SpoolTarget(plan, writer, new MemoryShortage());
         target.recordImages(createImages(1));
         writeFrame(openSink(target), ResultSources.createSourceId(0, 0), List.of(1L), false);
         writer.hasDelivered = true;
         target.prepareRetry();
+        target.recordImages(createImages(contentHash));
+        return target;
+    }
 
-        target.recordImages(createImages(isUnchanged ? 1 : 2));
-        FrameSink sink = openSink(target);
+    @Property(tries = 4)
+    void aLimitTakesRowsFromOtherSplitsOnlyIfItsSubqueryIsUnchanged(
+            @ForAll boolean isUnchanged, @ForAll boolean isRepeatable) {
+        QueryPlan subquery = isRepeatable ? createPlan(false) : SortBoundariesTest.createPlan(RANDOM_SORT, "merge");
+        FrameSink sink = openSink(resumeLimit(subquery, isUnchanged ? 1 : 2));
         writeFrame(sink, ResultSources.createSourceId(0, 1), List.of(5L, 6L, 7L), false);
 
-        if (isUnchanged) {
+        // The image of a repeatable subquery can differ only in its order.
+        if (isUnchanged || isRepeatable) {
             sink.finish(SplitCoverage.NONE);
             assertThat(writer.values).containsExactly(1L, 5L, 6L);
         } else {
@@ -406,7 +422,12 @@ class SpoolTargetTest {
     }
 
     private static boolean isSuspended(FrameSink sink) {
-        return catchThrowable(() -> assertThat(sink.flush()).isNotNull()) instanceof SuspensionException;
+        try {
+            assertThat(sink.flush()).isNotNull();
+            return false;
+        } catch (SuspensionException _) {
+            return true;
+        }
     }
 
     @Example
