@@ -9,4 +9,9 @@ come in the order of the subquery's image, which a new attempt builds in another
 The planner now also sorts an image whose matches a limit cuts below an aggregation, a sort or another subquery. `RepeatableValues` accepts
 such a limit only with a sorted image. The cost is that sort; it was not measured.
 
+The first version sorted no constant or ordered subquery, so an independent test of it found that limited joins to `VALUES`, a series or a top-N no longer
+resumed. They are now sorted too (`aLimitedJoinToConstantOrOrderedRowsResumes`).
+
+A satisfied limit still relies on the proof: its attempt may rightly omit spooled rows, so their absence cannot be an error.
+
 `ResultSequencesTest.aLimitThatCutsTheMatchesOfASubqueryResumesFromASortedImage` shows the bug. The original case then passed 20 rounds.

@@ -95,9 +95,14 @@ final class RepeatableOrder {
     private static QueryPlan sortSubqueries(QueryPlan plan, boolean isStreamed) {
         Set<Integer> imageIds = new HashSet<>();
         collectImageIds(plan, plan.getRoot(), isStreamed, /* hasLimitedConsumer= */ false, imageIds);
+        Set<Integer> cutImageIds = new HashSet<>();
+        collectImageIds(
+                plan, plan.getRoot(), /* hasStreamedConsumer= */ false, /* hasLimitedConsumer= */ false, cutImageIds);
         List<ImageSpec> images = plan.images().stream()
                 .map(image -> image.mapPlan(subquery -> sortSubqueries(subquery, /* isStreamed= */ false)))
-                .map(image -> imageIds.contains(image.id()) ? image.mapPlan(RepeatableOrder::sortResult) : image)
+                .map(image -> imageIds.contains(image.id()) && needsSort(image, cutImageIds.contains(image.id()))
+                        ? image.mapPlan(RepeatableOrder::sortResult)
+                        : image)
                 .toList();
         return plan.withParts(images, plan.fragments());
     }
@@ -162,11 +167,16 @@ final class RepeatableOrder {
         }
     }
 
+    /** If a limit cuts the matches, {@code isCut}, only a sort proves their order. The readers of a snapshot may need its own. */
+    private static boolean needsSort(ImageSpec spec, boolean isCut) {
+        return spec instanceof ImageSpec.QueryImage image
+                && !image.plan().columns().isEmpty()
+                && ((isCut && !image.isSnapshot())
+                        || (!image.plan().ordered() && image.plan().requiresWorkers()));
+    }
+
     private static QueryPlan sortResult(QueryPlan plan) {
         Fragment root = plan.getRoot();
-        if (plan.ordered() || !plan.requiresWorkers() || plan.columns().isEmpty()) {
-            return plan;
-        }
         List<Fragment> fragments = new ArrayList<>(plan.fragments());
         fragments.set(root.id(), root.withRoot(createSort(root.root(), List.of())));
         return plan.withParts(plan.images(), List.copyOf(fragments));

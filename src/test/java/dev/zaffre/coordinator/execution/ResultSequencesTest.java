@@ -149,6 +149,19 @@ class ResultSequencesTest {
                 .isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(VALUES (0, 'a'), (1, 'b'), (2, 'c'))",
+                "(SELECT n % 3, n FROM generate_series(1, 9) s(n))",
+                "(SELECT store_id, count(*) FROM sales GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 15000)"
+            })
+    void aLimitedJoinToConstantOrOrderedRowsResumes(String subquery) {
+        assertResumes(
+                "SELECT * FROM (SELECT sale_id, v FROM sales JOIN %s t(k, v) ON k = store_id LIMIT 600500) x ORDER BY v"
+                        .formatted(subquery));
+    }
+
     private static QueryPlan removeLastSort(QueryPlan plan) {
         Fragment root = plan.getRoot();
         List<Fragment> fragments = new ArrayList<>(plan.fragments());
