@@ -18,4 +18,4 @@ The tables are set through a private constructor of RE2/J. `\b` still knows only
 ## A constant text beside bytes
 
 `'a'::text || 'b'::bytea` gave bytes, where PostgreSQL gives a text, because a folded text is indistinguishable from a literal without a type.
-It is open, and no fix was tried. `ExpectedValueTest.constantTextConcatenatedWithBytesIsAText` is expected to fail.
+The binder now tells them apart by their nodes. `ExpectedValueTest.constantTextConcatenatedWithBytesIsAText` shows it; the cost was not measured.

@@ -251,9 +251,9 @@ class ExpectedValueTest {
     }
 
     @Test
-    @ExpectedToFail("A constant text is taken for a literal without a type, and so for bytes")
     void constantTextConcatenatedWithBytesIsAText() throws IOException {
         statementReturnsTrue("SELECT length('a'::text || 'b'::bytea) = 5");
+        statementReturnsTrue("SELECT length('a' || 'b'::bytea) = 2 AND (NULL || 'b'::bytea)::bytea IS NULL");
     }
 
     @Test

@@ -308,6 +308,7 @@ final class ExpressionBinder {
             }
             case "*" -> Arithmetic.multiplyQuotients(trackNode(operands.getFirst()), trackNode(operands.getLast()));
             case "/" -> bindDivision(operands, values);
+            case "||" -> Operators.bind(name, Operators.castBesideText(operands, values));
             case "date_add" -> {
                 operands.forEach(this::recordFactor);
                 yield Operators.bind(name, values);

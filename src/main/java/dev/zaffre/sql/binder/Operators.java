@@ -18,12 +18,14 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.calcite.rex.RexNode;
 
 /** Binds the operators and conditional expressions, by the lower-case names that Calcite's parser gives them. */
 final class Operators {
@@ -152,6 +154,18 @@ final class Operators {
                         .map(operand -> Coercions.coerce(operand, Type.VARCHAR))
                         .map(operand -> ignoresCase ? call(ScalarFunction.LOWER, Type.VARCHAR, operand) : operand)
                         .toList());
+    }
+
+    /** A folded text looks like a literal without a type, which would be read as bytes beside bytes. Its node tells them apart. */
+    static List<Expression> castBesideText(List<RexNode> nodes, List<Expression> values) {
+        for (int index = 0; index < values.size(); index++) {
+            Operation operation = ExpressionBinder.findOperation(nodes.get(index));
+            if (Coercions.isUntyped(values.get(index))
+                    && !(operation instanceof Operation.Constant || operation instanceof Operation.Placeholder)) {
+                return values.stream().map(value -> cast(value, Type.VARCHAR)).toList();
+            }
+        }
+        return values;
     }
 
     private static Expression bindConcatenation(List<Expression> operands) {
