@@ -70,6 +70,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A reclaimed image page gave a wrong answer](reclaimed-image-page.md)
 - [A recovery counted an empty disk as intact](recovery-counted-an-empty-disk.md)
 - [A recovery lost confirmed changes](recovery-lost-confirmed-changes.md)
+- [A Redis user without HLEN was refused](redis-user-without-hlen-was-refused.md)
 - [A removed Redis Cluster node supplied a worker's topology](removed-redis-node-supplied-topology.md)
 - [A repeated `cluster start` undid table commands](cluster-start-undid-table-commands.md)
 - [A repeated append changed rows after a delete and a drain](repeated-append-after-delete-and-drain.md)
@@ -79,6 +80,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A restarted node found its port taken](ephemeral-port-collision.md)
 - [A restarted node lacked the secret, and `cluster.json` became readable](restarted-node-lacked-the-secret.md)
 - [A restarted worker did not wait for a disconnected coordinator](restarted-worker-deleted-needed-files.md)
+- [A restricted Redis user read 16 keys for each round trip](restricted-redis-user-round-trips.md)
 - [A result that was estimated at one row was preempted](underestimated-result-was-preempted.md)
 - [A resumed aggregation over a limited join returned groups twice](limit-cut-unordered-matches.md)
 - [A resumed export lost rows](resumed-export-lost-rows.md)
@@ -92,6 +94,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A series or an aggregate of pgjdbc's timestamps met instants in UTC](series-of-client-times.md)
 - [A short regular expression exhausted the heap](regex-size.md)
 - [A silent coordinator stopped the repair of copies](silent-coordinator-stopped-repairs.md)
+- [A silent Redis primary held the reply bytes of the others](silent-redis-primary-held-reply-bytes.md)
+- [A slow Redis server failed lookups](slow-redis-server-failed-lookups.md)
 - [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
 - [A string filter made a lookup join UNSUPPORTED](string-filter-scanned-lookup-table.md)
 - [A subquery's alias hid the columns of an outer table](shadowed-table-alias.md)
@@ -99,6 +103,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A suspended export failed when a profile changed](suspended-lookup-export-failed.md)
 - [A suspended sort lost its space to younger queries](suspended-sort-lost-its-space.md)
 - [A suspension failed a sort if the coordinator's disk was full](suspension-with-a-full-disk.md)
+- [A takeover by a distant Redis replica went unnoticed](takeover-by-distant-redis-replica.md)
 - [A takeover by a restarted Redis replica went unnoticed](takeover-by-restarted-redis-replica.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)

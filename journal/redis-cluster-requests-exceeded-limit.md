@@ -8,7 +8,7 @@ counted as a bug. With `lookup.max_in_flight_requests=8` and two paused primarie
 **Fix.** `ShardQueue` takes that quarter out of the limit, and the same case has 7 in flight. Those requests still skip the estimate of bytes,
 since one request for a silent server could use all of it, but [their measured bytes](redis-replies-evicted-rows.md) are limited.
 
-**Cost.** Requests that need the same primaries have three quarters of the permits. With a limit of 1 there is no reserve.
+**Cost.** Requests that need the same primaries have three quarters of the permits. A limit of 1 [keeps its additional permit](silent-redis-primary-held-reply-bytes.md).
 
-**Test.** `LookupFaultTest.aSilentServerLeavesAPermitForTheKeysOfAnother` expected two requests under a limit of 1. It now has a limit of 2,
-and also checks that the silent server gets only one of them.
+**Test.** `LookupFaultTest.aSilentServerLeavesAPermitForTheKeysOfAnother` expected two requests under a limit of 1. It now also runs with a limit of 2,
+and checks that the silent server gets only one of them.

@@ -14,7 +14,7 @@ refuses. These connections outlive a session, because closing one during a poll 
 **Rejected.** Replacing the session whenever a primary lists an unknown node: primaries that disagree about a forgotten node would fail every lookup.
 
 **What remains.** A takeover that no reachable node knows of cannot be detected. A replica that was silent counts as reachable once its probe
-is answered, which may take 2 s. Awaiting it in every poll would add 1 s to every query for as long as a replica's host is down.
+is answered, which [may take 8 s](takeover-by-distant-redis-replica.md). Awaiting it in every poll would add 1 s to every query for as long as a replica's host is down.
 
 **Cost.** A replica that falls silent delays one query by 2 s instead of 1 s. Each poll tries to connect to a stopped replica. A replica that
 joined later adds a round trip to each poll until the worker reconnects.

@@ -56,8 +56,9 @@ final class ShardQueue {
     private volatile long lastResponseNanos = System.nanoTime();
 
     ShardQueue(int totalRequestCount, long maxByteCount, boolean isClustered) {
-        reservedRequestCount = isClustered ? Math.min(Math.ceilDiv(totalRequestCount, 4), totalRequestCount - 1) : 0;
-        maxRequestCount = totalRequestCount - reservedRequestCount;
+        reservedRequestCount = isClustered ? Math.ceilDiv(totalRequestCount, 4) : 0;
+        // A limit of 1 cannot be divided, so its reserved permit is additional.
+        maxRequestCount = Math.max(1, totalRequestCount - reservedRequestCount);
         this.maxByteCount = maxByteCount;
     }
 

@@ -309,23 +309,25 @@ class LookupFaultTest {
         }
     }
 
-    @Test
-    void aSilentServerLeavesAPermitForTheKeysOfAnother() {
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "2"})
+    void aSilentServerLeavesAPermitForTheKeysOfAnother(String maxRequestCount) {
         store.isClustered = true;
         store.holdRequests();
-        Map<String, String> settings =
-                Map.of("lookup.max_in_flight_requests", "2", "lookup.timeout", "1h", "lookup.hedge_delay", "1h");
+        Map<String, String> settings = Map.of(
+                "lookup.max_in_flight_requests", maxRequestCount, "lookup.timeout", "1h", "lookup.hedge_delay", "1h");
         try (LookupFixture fixture = new LookupFixture(store, settings);
                 Query blocked = fixture.startQuery(30);
                 Query healthy = fixture.startQuery(10)) {
             blocked.addKeys(createKeys(-30, 0));
-            assertThat(store.awaitOpenRequests(1)).hasSize(1);
+            store.awaitOpenRequests(1);
 
             healthy.addKeys(createKeys(0, 10));
             assertThat(store.awaitOpenRequests(2)).hasSize(2);
             store.listOpenRequests().getLast().answer();
 
             assertThat(healthy.readRows()).isEqualTo(createExpectedRows("v1", createKeys(0, 10)));
+            assertThat(store.listOpenRequests()).hasSize(1);
         }
     }
 

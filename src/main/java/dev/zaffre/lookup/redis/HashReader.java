@@ -27,8 +27,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,27 +51,37 @@ final class HashReader implements AutoCloseable {
     /** The size assumed for a reply that the user may not measure. */
     private static final long UNMEASURED_BYTE_COUNT = 128 << 10;
 
-    /** After this, remaining keys are left to another request, because a connection that completes none counts as silent. */
-    private static final Duration MAX_READ_DURATION = RedisConnector.SILENCE_TIMEOUT.dividedBy(4);
+    /** After one type of command has been sent for this long, remaining keys are left to another request, which has its own timeout. */
+    private static final Duration MAX_READ_DURATION = Duration.ofSeconds(1);
 
     /** A key with the expected size of its reply. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record SizedKey(byte[] key, long byteCount) {}
+    private record SizedKey(byte[] key, long byteCount, boolean isMeasured) {}
 
     private final StatefulConnection<byte[], byte[]> connection;
-    private final ReplyLimiter replyLimiter;
+    private final Function<byte[], ReplyLimiter> replyLimiterOfKey;
     private final List<byte[]> fieldNames;
     private final List<ByteBuffer> fieldNameBuffers;
     private final List<byte[]> stringFieldNames;
     private final boolean checksRole;
     private final ReplyBudget budget;
-    private final long startNanos = System.nanoTime();
+    private final Runnable replyListener;
+    private volatile boolean isClosed;
 
-    /** With {@code checksRole}, a pipeline fails unless the server is still a primary after its last read. */
-    HashReader(Session session, List<String> fieldNames, List<String> stringFieldNames, boolean checksRole) {
+    /**
+     * With {@code checksRole}, a pipeline fails unless the server is still a primary after its last read. {@code replyListener} runs
+     * whenever a pipeline has been answered.
+     */
+    HashReader(
+            Session session,
+            List<String> fieldNames,
+            List<String> stringFieldNames,
+            boolean checksRole,
+            Runnable replyListener) {
+        this.replyListener = replyListener;
         this.checksRole = checksRole;
         connection = session.connection();
-        replyLimiter = session.replyLimiter();
+        replyLimiterOfKey = session.replyLimiterOfKey();
         this.fieldNames = fieldNames.stream().map(name -> name.getBytes(UTF_8)).toList();
         fieldNameBuffers = this.fieldNames.stream().map(ByteBuffer::wrap).toList();
         this.stringFieldNames =
@@ -80,18 +92,20 @@ final class HashReader implements AutoCloseable {
     /** Returns the replies for a prefix of {@code keys}. It requests the values of at most {@code maxRowCount} of them. */
     CompletableFuture<List<HashReply>> readHashes(List<byte[]> keys, int maxRowCount) {
         if (fieldNames.isEmpty()) {
-            return fallBackIfRefused(sendPipeline(CommandType.HLEN, keys, _ -> List.of()), () -> readWholeHashes(keys));
+            return fallBackIfRefused(
+                    sendPipeline(CommandType.HLEN, keys, _ -> List.of()), () -> listFieldNames(assumeSizes(keys)));
         }
         int rowCount = Math.clamp(MAX_MEASURED_FIELD_COUNT / Math.max(1, stringFieldNames.size()), 1, maxRowCount);
         List<byte[]> readKeys = keys.subList(0, Math.min(keys.size(), rowCount));
         return fallBackIfRefused(measureRows(readKeys), () -> CompletableFuture.completedFuture(assumeSizes(readKeys)))
-                .thenCompose(sizedKeys -> readPrefix(CommandType.HMGET, sizedKeys, ReplyBudget.REQUEST_BYTE_COUNT))
+                .thenCompose(sizedKeys -> readPrefix(CommandType.HMGET, sizedKeys))
                 .thenCompose(replies -> resolveEmptyReplies(keys, replies));
     }
 
-    /** Returns the heap of the replies to the budget. Replies that arrive later keep no values. */
+    /** Returns the heap of the replies to the budget. Replies that arrive later keep no values, and queued pipelines are not sent. */
     @Override
     public void close() {
+        isClosed = true;
         budget.close();
     }
 
@@ -108,13 +122,14 @@ final class HashReader implements AutoCloseable {
                                 FIELD_BYTE_COUNT * fieldNames.size()
                                         + lengths.subList(index * fieldCount, (index + 1) * fieldCount).stream()
                                                 .mapToLong(HashReply::getLength)
-                                                .sum()))
+                                                .sum(),
+                                /* isMeasured= */ true))
                         .toList());
     }
 
     private static List<SizedKey> assumeSizes(List<byte[]> keys) {
         return keys.stream()
-                .map(key -> new SizedKey(key, UNMEASURED_BYTE_COUNT))
+                .map(key -> new SizedKey(key, UNMEASURED_BYTE_COUNT, /* isMeasured= */ false))
                 .toList();
     }
 
@@ -128,7 +143,7 @@ final class HashReader implements AutoCloseable {
                 .toArray();
         List<byte[]> emptyKeys = Arrays.stream(emptyIndexes).mapToObj(keys::get).toList();
         int readKeyCount = emptyIndexes.length - (keyCount - replies.size());
-        return fallBackIfRefused(checkExistence(emptyKeys, readKeyCount), () -> readWholeHashes(emptyKeys))
+        return fallBackIfRefused(checkExistence(emptyKeys, readKeyCount), () -> listFieldNames(assumeSizes(emptyKeys)))
                 .thenApply(hashes -> replaceReplies(replies, keyCount, emptyIndexes, hashes));
     }
 
@@ -145,9 +160,10 @@ final class HashReader implements AutoCloseable {
             List<SizedKey> sizedKeys = Arrays.stream(indexes)
                     .mapToObj(index -> new SizedKey(
                             keys.get(index),
-                            NAME_BYTE_COUNT * lengths.get(index).getLength()))
+                            NAME_BYTE_COUNT * lengths.get(index).getLength(),
+                            /* isMeasured= */ true))
                     .toList();
-            return readPrefix(CommandType.HKEYS, listsNames ? sizedKeys : List.of(), ReplyBudget.REQUEST_BYTE_COUNT)
+            return listFieldNames(listsNames ? sizedKeys : List.of())
                     .thenApply(names -> replaceReplies(lengths, keys.size(), indexes, names));
         });
     }
@@ -163,9 +179,13 @@ final class HashReader implements AutoCloseable {
         return Arrays.asList(rows);
     }
 
-    /** HGETALL, which also transfers the values, serves a user whose ACL does not permit HLEN or HKEYS. */
-    private CompletableFuture<List<HashReply>> readWholeHashes(List<byte[]> keys) {
-        return readPrefix(CommandType.HGETALL, assumeSizes(keys), ReplyBudget.REQUEST_BYTE_COUNT);
+    /** HGETALL, which also transfers the values, serves a user whose ACL does not permit HKEYS. */
+    private CompletableFuture<List<HashReply>> listFieldNames(List<SizedKey> keys) {
+        return fallBackIfRefused(
+                readPrefix(CommandType.HKEYS, keys),
+                () -> readPrefix(
+                        CommandType.HGETALL,
+                        assumeSizes(keys.stream().map(SizedKey::key).toList())));
     }
 
     /** A server may also have disabled a command with {@code rename-command}. */
@@ -177,35 +197,78 @@ final class HashReader implements AutoCloseable {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** Returns the replies for the first of {@code keys}, at most up to the one that reaches {@code byteCount} in total. */
-    private CompletableFuture<List<HashReply>> readPrefix(CommandType type, List<SizedKey> keys, long byteCount) {
+    private CompletableFuture<List<HashReply>> readPrefix(CommandType type, List<SizedKey> keys) {
+        return readPrefix(type, keys, ReplyBudget.REQUEST_BYTE_COUNT, System.nanoTime());
+    }
+
+    /** Returns the replies for the first of {@code keys}. It sends no further pipeline once they have {@code byteCount} in total. */
+    private CompletableFuture<List<HashReply>> readPrefix(
+            CommandType type, List<SizedKey> keys, long byteCount, long startNanos) {
         if (keys.isEmpty() || byteCount <= 0) {
             return CompletableFuture.completedFuture(List.of());
         }
-        List<byte[]> sentKeys = new ArrayList<>();
+        ReplyLimiter limiter = replyLimiterOfKey.apply(keys.getFirst().key());
+        // Most replies are far below an assumed size, so such a pipeline may also use half of the free bytes.
+        long pipelineByteCount =
+                keys.getFirst().isMeasured() ? byteCount : Math.max(byteCount, limiter.getFreeByteCount() / 2);
+        List<SizedKey> sentKeys = new ArrayList<>();
         long expectedByteCount = 0;
         for (SizedKey key : keys) {
-            boolean exceedsLimit = expectedByteCount + key.byteCount() > replyLimiter.getMaxByteCount();
-            if (expectedByteCount >= byteCount || (exceedsLimit && !sentKeys.isEmpty())) {
+            boolean exceedsLimit = expectedByteCount + key.byteCount() > limiter.getMaxByteCount();
+            if (expectedByteCount >= pipelineByteCount || (exceedsLimit && !sentKeys.isEmpty())) {
                 break;
             }
-            sentKeys.add(key.key());
+            sentKeys.add(key);
             expectedByteCount += key.byteCount();
         }
+        return sendLimitedPipelines(type, sentKeys).thenCompose(replies -> {
+            if (isClosed || System.nanoTime() - startNanos > MAX_READ_DURATION.toNanos()) {
+                return CompletableFuture.completedFuture(replies);
+            }
+            long transferredByteCount = replies.stream()
+                    .mapToLong(HashReply::getTransferredByteCount)
+                    .sum();
+            return readPrefix(
+                            type,
+                            keys.subList(replies.size(), keys.size()),
+                            byteCount - transferredByteCount,
+                            startNanos)
+                    .thenApply(remainder ->
+                            Stream.concat(replies.stream(), remainder.stream()).toList());
+        });
+    }
+
+    /** Sends one pipeline to each server of {@code keys}, which holds bytes of that server's limiter only until its own replies. */
+    private CompletableFuture<List<HashReply>> sendLimitedPipelines(CommandType type, List<SizedKey> keys) {
         List<byte[]> arguments = type == CommandType.HMGET ? fieldNames : List.of();
-        return replyLimiter
-                .runPipeline(expectedByteCount, () -> sendPipeline(type, sentKeys, _ -> arguments))
-                .thenCompose(replies -> {
-                    if (System.nanoTime() - startNanos > MAX_READ_DURATION.toNanos()) {
-                        return CompletableFuture.completedFuture(replies);
-                    }
-                    long transferredByteCount = replies.stream()
-                            .mapToLong(HashReply::getTransferredByteCount)
+        HashReply[] rows = new HashReply[keys.size()];
+        List<CompletableFuture<?>> pipelines = new ArrayList<>();
+        IntStream.range(0, keys.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> replyLimiterOfKey.apply(keys.get(index).key())))
+                .forEach((limiter, indexes) -> {
+                    List<byte[]> serverKeys =
+                            indexes.stream().map(index -> keys.get(index).key()).toList();
+                    long byteCount = indexes.stream()
+                            .mapToLong(index -> keys.get(index).byteCount())
                             .sum();
-                    return readPrefix(type, keys.subList(replies.size(), keys.size()), byteCount - transferredByteCount)
-                            .thenApply(remainder -> Stream.concat(replies.stream(), remainder.stream())
-                                    .toList());
+                    // A synchronous completion would recurse once for each closed reader in the limiter's queue.
+                    pipelines.add(limiter.runPipeline(
+                                    byteCount,
+                                    () -> isClosed
+                                            ? CompletableFuture.supplyAsync(
+                                                    () -> Collections.nCopies(
+                                                            indexes.size(), HashReply.createUnprocessed()),
+                                                    BlockingTasks::start)
+                                            : sendPipeline(type, serverKeys, _ -> arguments))
+                            .thenAccept(replies -> {
+                                for (int index = 0; index < indexes.size(); index++) {
+                                    rows[indexes.get(index)] = replies.get(index);
+                                }
+                            }));
                 });
+        return Futures.whenAllEnd(pipelines).thenApply(_ -> Arrays.asList(rows));
     }
 
     /** Sends one command for each key, with a single flush. */
@@ -231,7 +294,12 @@ final class HashReader implements AutoCloseable {
                 .thenCompose(_ -> Futures.whenAllEnd(commands)
                         .handle((_, _) -> IntStream.range(0, keys.size())
                                 .mapToObj(index -> getReply(commands.get(index), keys.get(index)))
-                                .toList()));
+                                .toList()))
+                .whenComplete((_, failure) -> {
+                    if (failure == null || isErrorReply(failure, "NOPERM")) {
+                        replyListener.run();
+                    }
+                });
     }
 
     /** A demoted primary keeps its connections and its old rows. Unlike ROLE and INFO, HELLO needs no permission. */

@@ -44,13 +44,16 @@ final class RedisConnector implements AutoCloseable {
     /** Reading a cluster's topology waits this long for a silent endpoint, and as long again for any other silent node. */
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** Covers the round trips of TCP, TLS, the client's handshake and CLUSTER NODES, each of which may take up to 1 s. */
+    private static final Duration REPLICA_PROBE_TIMEOUT = Duration.ofSeconds(8);
+
     /** Each retry for a failed node asks for a new connection, which interrupts the requests to all other nodes. */
     private static final Duration MIN_REPLACEMENT_INTERVAL = Duration.ofMillis(500);
 
     /** An open connection. {@code primaryCheck} is absent for a single server. */
     record Session(
             StatefulConnection<byte[], byte[]> connection,
-            ReplyLimiter replyLimiter,
+            Function<byte[], ReplyLimiter> replyLimiterOfKey,
             @Nullable PrimaryCheck primaryCheck) {}
 
     private final ClientResources resources = ReplySizeFilter.createClientResources();
@@ -106,7 +109,7 @@ final class RedisConnector implements AutoCloseable {
                         topology = open.getPartitions();
                         return new Session(
                                 open,
-                                new ReplyLimiter(maxInFlightByteCount),
+                                createReplyLimiters(open.getPartitions(), maxInFlightByteCount),
                                 new PrimaryCheck(open, address -> getReplicaConnection(configuration, address)));
                     });
         } else {
@@ -117,7 +120,10 @@ final class RedisConnector implements AutoCloseable {
             client = serverClient;
             opener = () -> serverClient
                     .connectAsync(ByteArrayCodec.INSTANCE, endpoint)
-                    .thenApply(open -> new Session(open, new ReplyLimiter(maxInFlightByteCount), null));
+                    .thenApply(open -> {
+                        ReplyLimiter limiter = new ReplyLimiter(maxInFlightByteCount);
+                        return new Session(open, _ -> limiter, null);
+                    });
         }
     }
 
@@ -138,6 +144,16 @@ final class RedisConnector implements AutoCloseable {
                 .thenCompose(Function.identity());
     }
 
+    /** Each primary has its own limiter, so the bytes that a silent one holds do not block the keys of the others. */
+    private static Function<byte[], ReplyLimiter> createReplyLimiters(Partitions partitions, long maxByteCount) {
+        Map<String, ReplyLimiter> limitersByNodeId = new ConcurrentHashMap<>();
+        return key -> {
+            RedisClusterNode primary = partitions.getPartitionBySlot(SlotHash.getSlot(key));
+            return limitersByNodeId.computeIfAbsent(
+                    primary == null ? "" : primary.getNodeId(), _ -> new ReplyLimiter(maxByteCount));
+        };
+    }
+
     private ReplicaConnection getReplicaConnection(RedisConfiguration configuration, RedisURI address) {
         return replicaConnectionsByAddress.computeIfAbsent(
                 address,
@@ -146,7 +162,7 @@ final class RedisConnector implements AutoCloseable {
                         RedisURI.builder(configuration.endpoints().getFirst())
                                 .withHost(address.getHost())
                                 .withPort(address.getPort())
-                                .withTimeout(NODE_TIMEOUT)
+                                .withTimeout(REPLICA_PROBE_TIMEOUT)
                                 .build()));
     }
 

@@ -109,7 +109,11 @@ public final class RedisSource implements LookupSource {
         return connection
                 .thenCompose(session -> {
                     HashReader reader = new HashReader(
-                            session, decoder.listFieldNames(), decoder.listStringFieldNames(), checksRole);
+                            session,
+                            decoder.listFieldNames(),
+                            decoder.listStringFieldNames(),
+                            checksRole,
+                            () -> lastReplyNanos = System.nanoTime());
                     openedReader.complete(reader);
                     CompletableFuture<List<HashReply>> replies = isProbe
                             ? probeTable(session, reader, table, request.freshNanos())

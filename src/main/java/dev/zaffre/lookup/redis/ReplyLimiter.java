@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the reply bytes in flight on one connection, which the server buffers within its {@code maxmemory}. Thread-safe. */
+/** Bounds the reply bytes in flight from one server, which buffers them within its {@code maxmemory}. Thread-safe. */
 final class ReplyLimiter {
     private record Waiter(long byteCount, CompletableFuture<Boolean> permit) {}
 
@@ -25,6 +25,11 @@ final class ReplyLimiter {
 
     long getMaxByteCount() {
         return maxByteCount;
+    }
+
+    /** Returns the size of the largest pipeline that would start at once without exceeding the limit. */
+    synchronized long getFreeByteCount() {
+        return waiters.isEmpty() ? Math.max(0, maxByteCount - inFlightByteCount) : 0;
     }
 
     /** Starts {@code pipeline} once {@code byteCount} fits, in the order of the calls. One above the limit runs alone. */

@@ -24,10 +24,11 @@ class HashReaderTest {
                         (_, _, _) -> nodeConnection.join());
 
         CompletableFuture<?> hashes = new HashReader(
-                        new RedisConnector.Session(blockingConnection, new ReplyLimiter(1), null),
+                        new RedisConnector.Session(blockingConnection, _ -> new ReplyLimiter(1), null),
                         List.of("name"),
                         List.of(),
-                        /* checksRole= */ false)
+                        /* checksRole= */ false,
+                        () -> {})
                 .readHashes(List.of("p:1".getBytes(UTF_8)), 1);
 
         assertThat(hashes).isNotDone();

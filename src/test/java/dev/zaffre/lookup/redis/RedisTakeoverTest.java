@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promotes a replica of a Redis Cluster without the knowledge of its primary. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -59,6 +60,36 @@ class RedisTakeoverTest extends RedisSourceFixture {
     }
 
     @Test
+    void aTakeoverByAReplicaWithASlowHandshakeIsNoticed() throws IOException {
+        assertTakeoverAfterSlowHandshakeIsNoticed(/* connectsBeforeTakeover= */ true);
+    }
+
+    @Test
+    @ExpectedToFail("A replica counts as silent while the handshake of a new connection takes over 1 s")
+    void aTakeoverDuringASlowHandshakeIsNoticed() throws IOException {
+        assertTakeoverAfterSlowHandshakeIsNoticed(/* connectsBeforeTakeover= */ false);
+    }
+
+    private void assertTakeoverAfterSlowHandshakeIsNoticed(boolean connectsBeforeTakeover) throws IOException {
+        startCluster(1);
+        connectToPrimary(Duration.ofSeconds(3));
+        RedisServer replica = startReplica();
+        try (DelayingProxy proxy = new DelayingProxy(replica.port, Duration.ofMillis(2500))) {
+            replica.runCommands("CONFIG SET cluster-announce-port " + proxy.getPort());
+            waitUntil(
+                    "the primary lists the proxy",
+                    () -> servers.getFirst().runCommands("CLUSTER NODES").contains(":" + proxy.getPort() + "@"));
+            if (connectsBeforeTakeover) {
+                waitUntil(
+                        "the worker has asked the replica twice",
+                        () -> canLookUp() && proxy.countRequests("NODES") >= 2);
+            }
+
+            assertTakeoverIsNoticed(replica);
+        }
+    }
+
+    @Test
     void aSilentReplicaDelaysOneCallAndIsAskedAgainOnceItAnswers() throws IOException {
         startCluster(1);
         connectToPrimary();
@@ -96,9 +127,13 @@ class RedisTakeoverTest extends RedisSourceFixture {
     }
 
     private void connectToPrimary() throws IOException {
+        connectToPrimary(Duration.ofSeconds(1));
+    }
+
+    private void connectToPrimary(Duration lookupTimeout) throws IOException {
         startService(
                 "\"cluster\": true, \"endpoints\": [\"" + servers.getFirst().getUri() + "\"]",
-                Map.of("lookup.timeout", "1s"));
+                Map.of("lookup.timeout", lookupTimeout.toSeconds() + "s"));
         waitUntil("a lookup succeeds", this::canLookUp);
     }
 

@@ -1,0 +1,73 @@
+package dev.zaffre.lookup.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Forwards loopback connections to a server, and delays their handshakes and requests. */
+final class DelayingProxy implements AutoCloseable {
+    final AtomicInteger connectionCount = new AtomicInteger();
+    volatile Duration requestDelay = Duration.ZERO;
+
+    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final List<String> requests = new CopyOnWriteArrayList<>();
+
+    DelayingProxy(int serverPort, Duration handshakeDelay) throws IOException {
+        Thread.startVirtualThread(() -> {
+            try {
+                while (true) {
+                    Socket client = listener.accept();
+                    connectionCount.incrementAndGet();
+                    Thread.startVirtualThread(() -> forwardRequests(client, serverPort, handshakeDelay));
+                }
+            } catch (IOException _) {
+                // The listener is closed.
+            }
+        });
+    }
+
+    int getPort() {
+        return listener.getLocalPort();
+    }
+
+    /** Returns the number of forwarded writes of the clients that contain {@code text}. */
+    long countRequests(String text) {
+        return requests.stream().filter(request -> request.contains(text)).count();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+
+    private void forwardRequests(Socket client, int serverPort, Duration handshakeDelay) {
+        try (client;
+                Socket server = new Socket(listener.getInetAddress(), serverPort)) {
+            Thread.sleep(handshakeDelay);
+            Thread.startVirtualThread(() -> forwardReplies(server, client));
+            byte[] buffer = new byte[1 << 16];
+            for (int length; (length = client.getInputStream().read(buffer)) > 0; ) {
+                Thread.sleep(requestDelay);
+                server.getOutputStream().write(buffer, 0, length);
+                requests.add(new String(buffer, 0, length, UTF_8));
+            }
+        } catch (IOException | InterruptedException _) {
+            // One side has closed its connection.
+        }
+    }
+
+    private static void forwardReplies(Socket server, Socket client) {
+        try (client) {
+            server.getInputStream().transferTo(client.getOutputStream());
+        } catch (IOException _) {
+            // One side has closed its connection.
+        }
+    }
+}

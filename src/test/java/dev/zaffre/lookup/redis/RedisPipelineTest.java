@@ -1,0 +1,138 @@
+package dev.zaffre.lookup.redis;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.lookup.redis.RedisConnector.Session;
+import io.lettuce.core.cluster.SlotHash;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the pipelines of one read against slow or silent servers, and as restricted users. */
+@EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
+class RedisPipelineTest extends RedisSourceFixture {
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+
+    @Test
+    void aServerThatAnswersEachPipelineSlowlyKeepsItsConnection() throws IOException {
+        RedisServer server = startServer();
+        server.runCommands("HSET p:1 undeclared x");
+        try (DelayingProxy proxy = new DelayingProxy(server.port, Duration.ZERO)) {
+            startService(
+                    "\"endpoints\": [\"redis://:%s@127.0.0.1:%d\"]".formatted(RedisServer.PASSWORD, proxy.getPort()),
+                    Map.of("lookup.timeout", "25s", "lookup.hedge_delay", "1h"));
+            waitUntil("the client has connected", this::canLookUp);
+            int connectionCount = proxy.connectionCount.get();
+            proxy.requestDelay = Duration.ofMillis(1100);
+
+            assertThat(joinProfiles(List.of(1L), "name")).containsExactly(Arrays.asList((Object) null));
+            assertThat(proxy.connectionCount).hasValue(connectionCount);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+hkeys", "+hgetall", "+hlen +hkeys", "+hlen +hgetall"})
+    void aRestrictedUserTellsAMissingFieldFromAMissingHash(String permissions) throws IOException {
+        startRestrictedService(permissions).runCommands("HSET p:1 name a\nHSET p:2 undeclared x");
+
+        assertThat(joinProfiles(List.of(1L, 2L, 3L), "id", "name"))
+                .containsExactly(List.of(1L, "a"), Arrays.asList(2L, null));
+        assertThat(joinProfiles(List.of(1L, 2L, 3L), "id")).containsExactly(List.of(1L), List.of(2L));
+    }
+
+    @Test
+    void unmeasuredRowsShareOnePipelineWhileBytesAreFree() throws IOException {
+        RedisServer server = startRestrictedService("+hkeys");
+        server.runCommands("EVAL \"for id = 1, 250 do redis.call('HSET', 'p:' .. id, 'name', 'x') end\" 0");
+        List<byte[]> keys = IntStream.rangeClosed(1, 250)
+                .mapToObj(id -> ("p:" + id).getBytes(UTF_8))
+                .toList();
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        AtomicInteger pipelineCount = new AtomicInteger();
+        try (RedisConnector connector = new RedisConnector(configuration, 64 << 20);
+                HashReader reader = new HashReader(
+                        connector.getConnection().join(),
+                        List.of("name"),
+                        List.of("name"),
+                        /* checksRole= */ false,
+                        pipelineCount::incrementAndGet)) {
+            assertThat(reader.readHashes(keys, keys.size()).join())
+                    .hasSameSizeAs(keys)
+                    .allMatch(HashReply::hasRequestedField);
+        }
+        assertThat(pipelineCount).as("the refused HSTRLEN, and HMGET").hasValue(2);
+    }
+
+    @Test
+    void aSilentPrimaryHoldsNoBytesOfAnother() throws IOException {
+        startCluster(2);
+        startClusterService(servers.getFirst().getUri());
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        List<byte[]> keys = List.of(findKey(0), findKey(1));
+        try (RedisConnector connector = new RedisConnector(configuration, 128)) {
+            Session session = connector.getConnection().join();
+            try (HashReader blocked = createReader(session);
+                    HashReader healthy = createReader(session)) {
+                assertThat(blocked.readHashes(keys, 2)).succeedsWithin(READ_TIMEOUT);
+                servers.getLast().pauseProcess();
+
+                var blockedReplies = blocked.readHashes(keys, 2);
+
+                assertThat(healthy.readHashes(keys.subList(0, 1), 1)).succeedsWithin(READ_TIMEOUT);
+                assertThat(blockedReplies).isNotDone();
+            }
+        }
+    }
+
+    @Test
+    void aClosedReaderDoesNotSendItsQueuedPipeline() throws IOException {
+        RedisServer server = startServerAndService();
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        server.runCommands("CONFIG RESETSTAT");
+        byte[] key = findKey(0);
+        try (RedisConnector connector = new RedisConnector(configuration, 1)) {
+            Session session = connector.getConnection().join();
+            CompletableFuture<Boolean> earlierPipeline = new CompletableFuture<>();
+            var _ = session.replyLimiterOfKey().apply(key).runPipeline(1, () -> earlierPipeline);
+            HashReader reader = createReader(session);
+            var replies = reader.readHashes(List.of(key), 1);
+
+            reader.close();
+            earlierPipeline.complete(true);
+
+            assertThat(replies).succeedsWithin(READ_TIMEOUT);
+        }
+        assertThat(server.runCommands("INFO commandstats")).doesNotContain("hmget");
+    }
+
+    private static HashReader createReader(Session session) {
+        return new HashReader(session, List.of("age"), List.of(), /* checksRole= */ false, () -> {});
+    }
+
+    /** Returns a key of the server at {@code serverIndex} in a cluster of two. */
+    private static byte[] findKey(int serverIndex) {
+        return IntStream.range(0, 100)
+                .mapToObj(id -> ("p:" + id).getBytes(UTF_8))
+                .filter(key -> SlotHash.getSlot(key) / (SLOT_COUNT / 2) == serverIndex)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private RedisServer startRestrictedService(String permissions) throws IOException {
+        RedisServer server = startServer();
+        server.runCommands("ACL SETUSER reader on >reader ~* +hmget " + permissions);
+        startService("\"endpoints\": [\"redis://reader:reader@127.0.0.1:" + server.port + "\"]", Map.of());
+        return server;
+    }
+}
