@@ -72,7 +72,9 @@ class RedisTakeoverTest extends RedisSourceFixture {
 
     private void assertTakeoverAfterSlowHandshakeIsNoticed(boolean connectsBeforeTakeover) throws IOException {
         startCluster(1);
-        connectToPrimary(Duration.ofSeconds(3));
+        // A timeout counts as a noticed takeover, so the case that is expected to fail must not reach one on a loaded
+        // machine.
+        connectToPrimary(Duration.ofSeconds(connectsBeforeTakeover ? 3 : 25));
         RedisServer replica = startReplica();
         try (DelayingProxy proxy = new DelayingProxy(replica.port, Duration.ofMillis(2500))) {
             replica.runCommands("CONFIG SET cluster-announce-port " + proxy.getPort());
