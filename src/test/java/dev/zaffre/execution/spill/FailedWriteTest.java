@@ -10,10 +10,10 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.execution.Pipeline;
 import dev.zaffre.execution.SourceOperator;
-import dev.zaffre.execution.StreamingOperator;
 import dev.zaffre.execution.aggregate.AggregateFactory;
 import dev.zaffre.execution.sort.SortFactory;
 import dev.zaffre.execution.window.WindowOperator;
@@ -188,15 +188,36 @@ class FailedWriteTest {
         };
     }
 
-    private static final class HashingSink extends StreamingOperator {
+    /** Is done with each batch at once, as {@link Pipeline#releaseBuffers} requires. */
+    private static final class HashingSink implements Operator {
         private long hash;
+        private boolean isFinished;
 
         @Override
-        protected Batch transform(Batch batch) {
+        public boolean needsInput() {
+            return !isFinished;
+        }
+
+        @Override
+        public void finishInput() {
+            isFinished = true;
+        }
+
+        @Override
+        public boolean isFinished() {
+            return isFinished;
+        }
+
+        @Override
+        public Batch getOutput() {
+            return null;
+        }
+
+        @Override
+        public void addInput(Batch batch) {
             long[] hashes = new long[batch.rowCount()];
             Hashing.hashRows(batch, IntStream.range(0, batch.columns().size()).toArray(), 0, hashes);
             hash = LongStream.of(hashes).reduce(hash, Hashing::combine);
-            return null;
         }
     }
 }
