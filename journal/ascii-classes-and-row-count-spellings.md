@@ -10,7 +10,7 @@ An independent test of the clients compared these with PostgreSQL 15.
 
 **Failed attempt.** Writing the ranges into the pattern's text took more than 10 s for 9,999 classes, and delayed other queries.
 
-**Cost.** Classes of letters count towards the limit of 2,000 Unicode classes; 1,999 of them took 5.8 s when case is ignored, as wide ranges do.
+**Cost.** Classes of letters count towards the limit of 2,000 Unicode classes; 1,999 alternatives of them [held workers for up to 20 s](regex-classes-held-workers.md) until a later fix.
 The tables are set through a private constructor of RE2/J. `\b` still knows only ASCII; PostgreSQL's means a backspace.
 
 **Tests.** `postgres/queries.sql`, and `PostgresClientsTest.rowCountsMayBeCastParametersInParentheses`.

@@ -21,10 +21,6 @@ final class RegexPattern {
     /** Each partial match has the bounds of every group. */
     private static final long BYTES_PER_THREAD_AND_GROUP = 8;
 
-    /** The parser copies the table of a Unicode class, and folds the case of a range one code point at a time. */
-    private static final Pattern WIDE_CLASS =
-            Pattern.compile("\\\\[pPwW]|\\[:\\^?(?:alpha|alnum|word|upper|lower):]|-(?:[^\\x00-\\x{7ff}]|\\\\x\\{)");
-
     private static final int MAX_WIDE_CLASS_COUNT = 2_000;
     private static final long BYTES_PER_UNICODE_CLASS = 12 << 10;
     private static final int MAX_QUOTED_LENGTH = 200;
@@ -62,18 +58,20 @@ final class RegexPattern {
 
     RegexPattern(String text, MemoryContext memory) {
         this.text = text;
+        Cancellation.throwIfCancelled();
         requireSize((double) BYTES_PER_INSTRUCTION * text.length());
-        int classCount = WIDE_CLASS.split(text, -1).length - 1;
+        int classCount = RegexClasses.countWideClasses(text);
         if (classCount > MAX_WIDE_CLASS_COUNT) {
             throw createError("it has more than " + MAX_WIDE_CLASS_COUNT + " Unicode classes and ranges above U+07FF");
         }
         try {
-            PatternSyntax syntax = new PatternSyntax("(?s)" + text);
+            PatternSyntax syntax = new PatternSyntax("(?s)" + RegexClasses.rewriteClasses(text));
             double heapBytes = BYTES_PER_UNICODE_CLASS * classCount
                     + BYTES_PER_INSTRUCTION * syntax.getInstructionCount()
                     + BYTES_PER_THREAD_AND_GROUP * syntax.getThreadCount() * syntax.getGroupCount();
             requireSize(heapBytes);
             memory.reserveHeap((long) heapBytes);
+            Cancellation.throwIfCancelled();
             pattern = syntax.compilePattern();
         } catch (PatternSyntaxException e) {
             throw createError(e.getDescription());

@@ -1,0 +1,87 @@
+package dev.zaffre.execution.expression;
+
+import static dev.zaffre.execution.expression.ExpressionTester.createText;
+import static dev.zaffre.execution.expression.ExpressionTester.evaluateConstant;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.re2j.PatternSyntax;
+import com.sun.management.ThreadMXBean;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.ScalarFunction;
+import java.lang.management.ManagementFactory;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The cost of parsing is measured in allocated bytes, which do not depend on the machine's load. */
+class RegexClassesTest {
+    private static final long MAX_ALLOCATED_BYTES = 1 << 30;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\w", "[\\w.-]", "[[:lower:]]", "\\pL"})
+    void alternativeClassesAreParsedInLinearTime(String member) {
+        assertThat(measureAllocatedBytes(String.join("|", Collections.nCopies(1_999, member))))
+                .isLessThan(MAX_ALLOCATED_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail("RE2/J's parser copies the rest of the pattern at each escape")
+    void longPatternsAreParsedInLinearTime() {
+        assertThat(measureAllocatedBytes("\\s".repeat(30_000) + "|é")).isLessThan(MAX_ALLOCATED_BYTES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\\w+",
+                "\\W|k",
+                "[^\\W\\d_]",
+                "[^\\Wk]",
+                "[\\WÉ]",
+                "[]\\w]{2}",
+                "[^]\\w]",
+                "[\\\\wk]",
+                "\\\\w",
+                "\\[\\w",
+                "\\Q\\w[\\E\\w",
+                "[[\\w]",
+                "[:alpha:]",
+                "\\p{Lu}",
+                "\\PL?k",
+                "(\\w)k|\\wé",
+                "(?-i)[[:upper:]]",
+                "[ḁ-ḃ]"
+            })
+    void rewrittenClassesKeepTheirMatches(String pattern) {
+        for (String prefix : List.of("", "(?i)", "(?i)" + "☃\\w|".repeat(51))) {
+            var expected = new PatternSyntax(prefix + "^(?:" + pattern + ")$").compilePattern();
+            for (String text : List.of("k", "K", "é", "É", "日", "Ḁ", "_", "€", "]]", "\\w", "\\w[é", "[é", "éK", "A")) {
+                assertThat(matchesPattern(text, expected.pattern()))
+                        .as("%s ~ %s", text, expected)
+                        .isEqualTo(expected.matcher(text).find());
+            }
+        }
+    }
+
+    @Test
+    void upperAndLowerMatchAllLettersWhenCaseIsIgnored() {
+        assertThat(matchesPattern("日本", "(?i)^[[:upper:]][[:lower:]]$")).isTrue();
+        assertThat(matchesPattern("日1", "(?i)^[^[:upper:]]")).isFalse();
+        assertThat(matchesPattern("日", "[[:upper:][:lower:]]")).isFalse();
+    }
+
+    private static long measureAllocatedBytes(String pattern) {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        assertThat(matchesPattern("é", pattern)).isTrue();
+        return threads.getCurrentThreadAllocatedBytes() - startBytes;
+    }
+
+    private static boolean matchesPattern(String text, String pattern) {
+        return Boolean.TRUE.equals(
+                evaluateConstant(ScalarFunction.REGEXP_LIKE, Type.BOOLEAN, createText(text), createText(pattern)));
+    }
+}
