@@ -220,6 +220,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The files of an unmounted disk were never copied](unmounted-disk-stays-healthy.md)
 - [The operator `~` had a lower precedence than in PostgreSQL](regex-match-precedence.md)
 - [`\W` removed letters, and two spellings were refused](ascii-classes-and-row-count-spellings.md)
+- [Patterns with many `\w` held workers after their cancellation](regex-classes-held-workers.md)
 - [The recording client hung on virtual threads](client-virtual-threads.md)
 - [The reload of a deleted partition stored nothing](reload-of-deleted-partition-was-skipped.md)
 - [The repair of racks filled a disk again and again](rack-repair-repeated-forever.md)
