@@ -29,5 +29,26 @@ still failed. Guarding the extremes by a copy of the outer query was rejected: n
 **Tests.** `PlanShapeTest.quantifiedComparisonReadsOnlyExtremes`; in `ExpectedValueTest`, `existenceTestIsNotEvaluatedWithoutOuterRows`,
 `existenceTestDoesNotOverflowWithoutOuterRows`, `errorOfAnOperandIsRaisedOnlyForTheKeysOfOuterRows` and `outerOperandIsNotEvaluatedForAnEmptySubquery`.
 
-**Open.** The same comparison found that the operand of an equality, which is a join key, still fails for rows that no outer row reaches.
+## Two regressions of the deferred error
+
+An independent test of that fix found both.
+
+**Slow casts.** `EXISTS (... k = n AND v::int > n)` for 10 outer rows took 27 s instead of 0.08 s over 20 million rows, and 54 s with `TRY_CAST`.
+The text of the other keys was no number, and the extremes caught one exception for each of those rows. An operand that can fail now stays in
+a join with keys if the estimate is at most 16 outer rows per key. The two queries take 0.18 s and 0.13 s.
+A random comparison showed that a subquery in a branch of `CASE` must be exempt if its outer operand can fail too.
+
+**An error beside a match.** `x > ANY (SELECT d / y ...)` failed although every outer row had a match, and `y` had NULL as well as 0.
+The second join, which tests for unknown, raised the error of its NULL group for every outer row. A row that is NULL without an error is
+now a match of that join, and overrides the error.
+
+**Cost.** With more outer rows per key, or without keys, each failing row still costs an exception. An operand that stays in the join can fail
+beside a match, and so can the second join if no row is NULL. Both did before the error was deferred, and in PostgreSQL it depends on the order of rows.
+
+**Tests.** `PlanShapeTest.fallibleOperandIsEvaluatedOnlyForTheKeysOfFewOuterRows` and
+`ExpectedValueTest.quantifiedComparisonWithAMatchAndANullIgnoresTheErrorsOfOtherRows`.
+
+## Operands of an equality
+
+**Open.** The random comparison found that the operand of an equality, which is a join key, still fails for rows that no outer row reaches.
 No fix was attempted. `errorOfAnEqualityOperandIsRaisedOnlyForTheKeysOfOuterRows` is expected to fail.

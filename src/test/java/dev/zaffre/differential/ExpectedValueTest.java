@@ -288,6 +288,15 @@ class ExpectedValueTest {
     }
 
     @Test
+    void quantifiedComparisonWithAMatchAndANullIgnoresTheErrorsOfOtherRows() throws IOException {
+        String sql = "SELECT bool_and(matches) FROM (SELECT n + %d > ANY"
+                + " (SELECT 6 / nullif(n %% 4 - 2, -2) FROM numbers) AS matches FROM numbers) t";
+        statementReturnsTrue(sql.formatted(0));
+        assertThatThrownBy(() -> QueryRows.fetchAll(client, sql.formatted(-10)))
+                .hasMessageContaining("Division by zero");
+    }
+
+    @Test
     void outerOperandIsNotEvaluatedForAnEmptySubquery() throws IOException {
         statementReturnsTrue(
                 "SELECT count(*) = 40000 FROM numbers WHERE ln(n) > ALL (SELECT root FROM numbers WHERE n % 10 > 50)");

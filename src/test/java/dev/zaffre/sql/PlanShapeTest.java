@@ -78,6 +78,15 @@ class PlanShapeTest {
                         .isLessThan(10_000));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"channel::int", "try_cast(channel AS int)"})
+    void fallibleOperandIsEvaluatedOnlyForTheKeysOfFewOuterRows(String operand) {
+        QueryPlan plan = plan("SELECT n FROM generate_series(0, 9) a(n)"
+                + " WHERE EXISTS (SELECT 1 FROM sales WHERE store_id = n AND " + operand + " > n)");
+
+        assertThat(PlanPrinter.print(plan).toString()).contains("SEMI").doesNotContain("catch_error");
+    }
+
     @Test
     void existenceTestWithAnInequalityKeepsOneRowForEachKey() {
         assertThat(PlanPrinter.print(

@@ -32,6 +32,8 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
     private static final double MIN_DUPLICATION = 2;
     /** Testing fewer rows for each key in a shared image is cheaper than aggregating the table for each query. */
     private static final double MIN_SHARED_DUPLICATION = 16;
+    /** Up to this many outer rows per key, comparing their pairs is cheaper than catching the errors of all right rows. */
+    private static final double MAX_OUTER_ROWS_PER_KEY = 16;
 
     Relation shrinkRightSide(Join join) {
         Relation right = join.right();
@@ -75,8 +77,11 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
             guard = mask.arguments().getFirst();
             operand = Scalars.cast(mask.arguments().get(1), operand.type());
         }
+        // Only the comparison with the extremes applies the mask to the outer operand too.
+        boolean needsGuard = mask != null && Scalars.canFail(outerOperand);
         if (!Scalars.readsOnly(operand, rightIds)
                 || reads(outerOperand, rightIds)
+                || (!keys.isEmpty() && !needsGuard && Scalars.canFail(operand) && hasFewOuterRowsPerKey(join, keys))
                 || !(keys.isEmpty() || shouldGroup(join, keys, isShared ? MIN_SHARED_DUPLICATION : MIN_DUPLICATION))) {
             return null;
         }
@@ -98,6 +103,14 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
             aggregations.put(groupError, new Aggregation(Function.MIN, error));
             safeOperand = Scalars.choose(Scalars.test(ScalarFunction.IS_NULL, error), operand);
             rethrow = Scalars.test(ScalarFunction.RETHROW_ERROR, groupError);
+            if (testsUnknown) {
+                // Failed rows share the group of NULL. A row of that group without an error is a match.
+                ColumnReference succeeded = columns.create(Type.BOOLEAN);
+                ColumnReference anySucceeded = columns.create(Type.BOOLEAN);
+                right = Relations.extend(right, Map.of(succeeded, Scalars.test(ScalarFunction.IS_NULL, error)));
+                aggregations.put(anySucceeded, new Aggregation(Function.MAX, succeeded));
+                rethrow = Scalars.choose(anySucceeded, Scalars.FALSE, rethrow);
+            }
         }
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         ColumnReference value = columns.assign(safeOperand, assignments);
@@ -129,6 +142,11 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
                 new Aggregate(Relations.extend(right, assignments), groupKeys, aggregations),
                 conditions,
                 join.mark());
+    }
+
+    private boolean hasFewOuterRowsPerKey(Join join, List<ColumnReference> keys) {
+        return estimator.estimateRowCount(join.left())
+                <= MAX_OUTER_ROWS_PER_KEY * estimator.estimateGroupCount(join.right(), keys);
     }
 
     /** Returns the CASE, possibly below a cast, that makes {@code operand} NULL for the outer rows that skip the subquery. */
