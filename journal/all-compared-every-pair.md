@@ -51,4 +51,9 @@ beside a match, and so can the second join if no row is NULL. Both did before th
 ## Operands of an equality
 
 **Open.** The random comparison found that the operand of an equality, which is a join key, still fails for rows that no outer row reaches.
-No fix was attempted. `errorOfAnEqualityOperandIsRaisedOnlyForTheKeysOfOuterRows` is expected to fail.
+`errorOfAnEqualityOperandIsRaisedOnlyForTheKeysOfOuterRows` is expected to fail.
+
+**Failed attempt.** If the join has another key that cannot fail, `ExistenceJoins` made such an equality a residual condition. Three failing
+queries then answered, but the join compares all pairs of each remaining key: `b.k = a.k AND b.id + 1000 = a.id` over a million rows with 1,000 keys
+took 3.7 s instead of 0.4 s. That grows with the square of the rows per key, so the change was dropped. Limiting it to few outer rows per key, or deferring
+the error with `CATCH_ERROR` and a second join on the other keys, was not tried.
