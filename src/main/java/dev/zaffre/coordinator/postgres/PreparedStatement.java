@@ -94,6 +94,17 @@ final class PreparedStatement {
         return byteCount;
     }
 
+    /** Returns whether there are parameters, and neither this statement nor one of its portals has been described. */
+    boolean hasUndescribedParameters() {
+        return !parameterOids.isEmpty() && !areParametersDescribed && describedColumns.columnCount() == 0;
+    }
+
+    boolean hasUntypedBinaryParameter(Formats formats) {
+        formats.checkCount(parameterOids.size());
+        return IntStream.range(0, parameterOids.size())
+                .anyMatch(index -> parameterOids.get(index) == UNSPECIFIED_OID && formats.isBinary(index));
+    }
+
     /** Gives each parameter without a declared type that of its context, and returns the query's columns. */
     List<Column> describeQuery(QueryRunner runner) {
         clearInferredTypes();

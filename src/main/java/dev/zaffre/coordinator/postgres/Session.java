@@ -32,6 +32,7 @@ final class Session implements AutoCloseable {
     private final CommandExecutor executor;
     private boolean isIdle;
     private boolean isSkippingUntilSync;
+    private boolean hasDescribedStatement;
 
     Session(
             SessionObjects objects,
@@ -164,6 +165,9 @@ final class Session implements AutoCloseable {
     private void bindPortal(Bind bind) {
         PreparedStatement statement = objects.getStatement(bind.statementName());
         transaction.checkAllowed(statement.getCommand());
+        if (reliesOnEarlierDescription(bind, statement)) {
+            var _ = describeColumns(statement);
+        }
         List<@Nullable Object> values = statement.decodeValues(bind.values(), bind.valueFormats(), runner);
         long byteCount = bind.values().stream()
                 .filter(Objects::nonNull)
@@ -173,12 +177,29 @@ final class Session implements AutoCloseable {
         writer.writeSignal(Signal.BIND_COMPLETE);
     }
 
-    private void describeStatement(PreparedStatement statement) {
+    /**
+     * Returns whether {@code bind} uses the types that were described for an earlier Parse of the same text, possibly in
+     * another session of a pool. asyncpg does so without its statement cache.
+     */
+    private boolean reliesOnEarlierDescription(Bind bind, PreparedStatement statement) {
+        return statement.hasUndescribedParameters()
+                && (statement.hasUntypedBinaryParameter(bind.valueFormats())
+                        || (hasDescribedStatement
+                                && bind.resultFormats().binaryFlags().contains(true)));
+    }
+
+    private List<Column> describeColumns(PreparedStatement statement) {
         List<Column> queryColumns = statement.describeQuery(runner);
         List<Column> columns = statement.getCommand() instanceof Select
                 ? queryColumns
                 : executor.getFetchedColumns(statement.getCommand());
         statement.setDescribedColumns(columns);
+        return columns;
+    }
+
+    private void describeStatement(PreparedStatement statement) {
+        List<Column> columns = describeColumns(statement);
+        hasDescribedStatement = true;
         writer.writeParameterDescription(statement.getParameterOids());
         writer.writeRowDescription(columns, Formats.TEXT, statement.hasFixedScales());
     }

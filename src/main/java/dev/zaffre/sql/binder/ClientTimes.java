@@ -9,6 +9,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.ClientOffsets;
 import dev.zaffre.sql.parser.Operation;
+import dev.zaffre.sql.parser.ParameterContexts;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -67,6 +68,26 @@ final class ClientTimes {
                 .ifPresent(argument -> recordSource(result, argument.value()));
     }
 
+    /** Makes the parameters in {@code sources} local times if {@code result} is used as one, despite an instant in {@code peers}. */
+    void recordBesideInstant(Expression result, List<TrackedValue> sources, List<TrackedValue> peers) {
+        if (getOffsets().usesLocalZone() && peers.stream().anyMatch(TrackedValue::isInstant)) {
+            ParameterContexts.recordSources(
+                    result,
+                    sources.stream()
+                            .filter(source -> !source.hasOrigin())
+                            .map(TrackedValue::value)
+                            .toList());
+        }
+    }
+
+    /** Records that {@code result} is the value of a scalar subquery that selects {@code field}. */
+    void recordScalar(Expression result, TrackedValue field) {
+        recordSource(result, field.value());
+        if (getOffsets().usesLocalZone() && field.isInstant()) {
+            ParameterContexts.recordSources(result, List.of(field.value()));
+        }
+    }
+
     /** Tracks the {@code output} of a set operation or of VALUES if all of its {@code sources} are tracked. */
     void recordUnion(ColumnReference output, List<TrackedValue> sources) {
         if (sources.stream().allMatch(this::isClientTime)) {
@@ -76,7 +97,10 @@ final class ClientTimes {
 
     /** Returns {@code values}, which are the {@code bounds} of a series, with the end in the zone of the start. */
     List<Expression> convertBounds(List<Expression> values, List<TrackedValue> bounds) {
-        if (isClientTime(bounds.getFirst()) && isInstantInAllRows(bounds.getLast())) {
+        TrackedValue start = bounds.getFirst();
+        boolean isLocalStart =
+                isClientTime(start) || (getOffsets().usesLocalZone() && start.isLocalTime() && !start.isInstant());
+        if (isLocalStart && isInstantInAllRows(bounds.getLast())) {
             return List.of(values.getFirst(), applyZone(ScalarFunction.TO_LOCAL_TIME, values.getLast()));
         }
         return isInstantInAllRows(bounds.getFirst()) ? convertOperands(values, bounds) : values;

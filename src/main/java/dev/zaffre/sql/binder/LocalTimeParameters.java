@@ -62,6 +62,14 @@ final class LocalTimeParameters {
                 }
             }
             case Operation.Cast _ -> addSources(value, operands);
+            case Operation.MergedColumn _ -> {
+                List<TrackedValue> sides = origins.listValues(operands);
+                if (usesLocalZone
+                        && sides.stream().allMatch(TrackedValue::hasOrigin)
+                        && sides.stream().anyMatch(TrackedValue::isInstant)) {
+                    recordComparison(sides);
+                }
+            }
             case Operation.Named named -> {
                 if (FORWARDING_NAMES.contains(named.name())) {
                     addSources(value, operands);

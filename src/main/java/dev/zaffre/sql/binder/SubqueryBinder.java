@@ -361,7 +361,7 @@ final class SubqueryBinder {
         int index = findInputIndex(Decorrelator.findFreeIds(query.relation()));
         ScalarSubquery joined = ScalarSubquery.join(context, inputs.get(index), query.relation(), field);
         inputs.set(index, joined.relation());
-        context.clientTimes.recordSource(joined.value(), field);
+        context.clientTimes.recordScalar(joined.value(), context.trackColumn(field));
         return joined.value();
     }
 

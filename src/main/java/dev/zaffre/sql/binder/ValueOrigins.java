@@ -54,6 +54,9 @@ final class ValueOrigins {
         Operation.Window window = (Operation.Window) Objects.requireNonNull(ExpressionBinder.findOperation(call));
         originsByWindow.put(call, deriveOrigins(window.definition().name(), listValues(arguments), result));
         context.clientTimes.recordSelection(result, listValues(arguments));
+        if (window.definition().name().matches("lag|lead")) {
+            context.clientTimes.recordBesideInstant(result, listValues(arguments), listValues(arguments));
+        }
     }
 
     /** Records that {@code node}, whose operands or subquery have been recorded, is bound to {@code value}. */
@@ -96,6 +99,9 @@ final class ValueOrigins {
                 };
         };
         valuesByNode.put(node, new TrackedValue(value, origins));
+        if (ExpressionBinder.hasName(node, Operation.SERIES)) {
+            context.clientTimes.recordBesideInstant(value, listValues(operands.subList(0, 1)), listValues(operands));
+        }
     }
 
     /** Returns whether PostgreSQL casts {@code time} to {@code timestamptz} in the zone of the session. */

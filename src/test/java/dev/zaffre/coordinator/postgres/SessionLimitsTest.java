@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import com.google.common.io.Closer;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.TestCluster;
@@ -173,6 +176,50 @@ class SessionLimitsTest {
         openSession().close();
     }
 
+    /** Without its statement cache, asyncpg repeats Parse but not Describe, possibly in another session of a pool. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            date_part($1, DATE '2026-03-04')                   | year
+            coalesce($1, extract(year FROM DATE '2026-03-04')) |
+            coalesce($1, 7::smallint)                          |
+            """)
+    void aRepeatedParseReturnsTheDescribedTypes(String expression, String value) throws IOException {
+        String parse = "\0SELECT " + expression + "\0\0\0";
+        try (Socket socket = openSession();
+                Socket otherSocket = openSession()) {
+            sendMessage(socket, "P", parse);
+            sendMessage(socket, "D", "S\0");
+            byte[] expectedRow = readBinaryRow(socket, value, /* isBinaryValue= */ true);
+
+            sendMessage(otherSocket, "P", parse);
+            assertThat(readBinaryRow(otherSocket, value, /* isBinaryValue= */ true))
+                    .isEqualTo(expectedRow);
+            sendMessage(socket, "P", parse);
+            assertThat(readBinaryRow(socket, value, /* isBinaryValue= */ false)).isEqualTo(expectedRow);
+        }
+    }
+
+    /** Executes the unnamed statement with one parameter, which is NULL if {@code value} is. */
+    private static byte[] readBinaryRow(Socket socket, String value, boolean isBinaryValue) throws IOException {
+        ByteArrayDataOutput bind = ByteStreams.newDataOutput();
+        bind.write(("\0\0\0\1\0" + (isBinaryValue ? "\1" : "\0") + "\0\1").getBytes(UTF_8));
+        bind.writeInt(value == null ? -1 : value.length());
+        bind.write((Strings.nullToEmpty(value) + "\0\1\0\1").getBytes(UTF_8));
+        sendMessage(socket, "B", bind.toByteArray());
+        sendMessage(socket, "E", "\0\0\0\0\0");
+        sendMessage(socket, "S", "");
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        while (true) {
+            char type = (char) input.readByte();
+            byte[] body = input.readNBytes(input.readInt() - Integer.BYTES);
+            assertThat(type).as(new String(body, UTF_8)).isNotIn('E', 'Z');
+            if (type == 'D') {
+                assertThat(readResponseTypes(socket)).isEqualTo("CZ");
+                return body;
+            }
+        }
+    }
+
     private void restartWithBufferLimit(Path dataDirectory, Path stateDirectory, int rowSize) {
         cluster.close();
         DuckDb.writeParquet(dataDirectory.resolve("items/0.parquet"), "SELECT " + rowSize + " AS size");
@@ -201,10 +248,14 @@ class SessionLimitsTest {
     }
 
     private static void sendMessage(Socket socket, String type, String body) throws IOException {
+        sendMessage(socket, type, body.getBytes(UTF_8));
+    }
+
+    private static void sendMessage(Socket socket, String type, byte[] body) throws IOException {
         DataOutputStream output = new DataOutputStream(socket.getOutputStream());
         output.writeBytes(type);
-        output.writeInt(Integer.BYTES + body.length());
-        output.write(body.getBytes(UTF_8));
+        output.writeInt(Integer.BYTES + body.length);
+        output.write(body);
     }
 
     /** Returns the type of each message up to ReadyForQuery. */

@@ -105,6 +105,22 @@ class InferredTypeDifferentialTest extends ParameterDifferentialFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM SERIES JOIN sample ON sold_at = t",
+                "SELECT id FROM SERIES JOIN sample ON INSTANT = t",
+                "SELECT count(*) FROM SERIES LEFT JOIN sample ON sold_at = t",
+                "SELECT id FROM SERIES JOIN (SELECT id, sold_at AS t FROM sample) s USING (t)",
+                "SELECT id FROM sample WHERE sold_at < (SELECT lag(?, 0, now()) OVER () FROM sample WHERE id = 1)",
+                "SELECT id FROM sample WHERE sold_at < (SELECT lead(now(), 1, ?) OVER () FROM sample WHERE id = 1)"
+            })
+    void aParameterBesideAnInstantMatchesALocalColumn(String query) throws SQLException {
+        String sql = addEvents(
+                query.replace("SERIES", "generate_series(?, to_timestamp(1767297600), INTERVAL '1 hour') g(t)"));
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
+    }
+
     @Test
     void aMergedColumnKeepsTheLocalTimeOfItsFirstSide() throws SQLException {
         String sql = "SELECT id FROM (SELECT id, sold_at AS x FROM sample) s"
