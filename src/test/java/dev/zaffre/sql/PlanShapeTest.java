@@ -87,6 +87,19 @@ class PlanShapeTest {
         assertThat(PlanPrinter.print(plan).toString()).contains("SEMI").doesNotContain("catch_error");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sales JOIN generate_series(1, 100000) g(n) ON customer_id = n",
+                "generate_series(1, 2000000) g(n), sales WHERE sale_id = n AND n % 7 = 0",
+                "sales JOIN store USING (store_id) JOIN generate_series(1, 1001) g(n) ON customer_id = n",
+                "generate_series(1, 50000) g(n) JOIN generate_series(1, 60000) h(m) ON n = m"
+            })
+    void aSeriesIsJoinedOnItsValue(String from) {
+        assertThat(PlanPrinter.print(plan("SELECT count(*) FROM " + from)).toString())
+                .doesNotContainPattern("keys=\\[] residual=.* = [(#]");
+    }
+
     @Test
     void existenceTestWithAnInequalityKeepsOneRowForEachKey() {
         assertThat(PlanPrinter.print(

@@ -18,6 +18,7 @@ import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
@@ -100,7 +101,9 @@ final class JoinGraph {
 
     private void add(Relation relation) {
         Decomposition parts = Decomposition.of(relation);
-        if (parts.base() instanceof Join join && isMovable.test(join)) {
+        // The value of a series is computed from a product of constants, and is a join key only above all its factors.
+        boolean isSeries = !parts.assignments().isEmpty() && isConstantProduct(parts.base());
+        if (parts.base() instanceof Join join && isMovable.test(join) && !isSeries) {
             addJoin(join);
         } else if (parts.base() instanceof Scan) {
             leaves.add(parts.base());
@@ -110,6 +113,14 @@ final class JoinGraph {
         }
         conjuncts.addAll(inline(parts.conjuncts()));
         parts.assignments().forEach((column, value) -> assignments.put(column, substitute(value, assignments)));
+    }
+
+    private static boolean isConstantProduct(Relation relation) {
+        return relation instanceof Values
+                || (relation instanceof Join join
+                        && join.kind() == JoinKind.INNER
+                        && join.left() instanceof Values
+                        && isConstantProduct(join.right()));
     }
 
     private void addJoin(Join join) {
