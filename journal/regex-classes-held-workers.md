@@ -19,8 +19,8 @@ as in PostgreSQL; they had missed letters without case.
 
 **Cost.** Above 50 wide classes, alternatives are matched one by one, and each class counts as three instructions in the estimate of the heap.
 
-**Open.** The parser copies the rest of the pattern at each escape and member of a class, so any very long pattern takes quadratic time: 150,000 `\s`
+**Remainder.** The parser copies the rest of the pattern at each escape and member of a class, so any very long pattern takes quadratic time: 150,000 `\s`
 took 10 s of CPU time, 20,000 alternatives of `\s` 5.7 s, and 300,000 plain letters more than 15 s of wall time. Other wide classes are still folded: 1,999 `[\Wa]` took 3.3 s.
-Cancellation waits for one of the two parses. A fix needs another parser; parsing on a separate thread would leave its CPU time and heap unaccounted, and was not tried.
+Cancellation [no longer waits for that](regex-parser-ignored-cancellation.md).
 
-**Tests.** `RegexClassesTest`, whose `longPatternsAreParsedInLinearTime` is expected to fail, and `postgres/queries.sql`.
+**Tests.** `RegexClassesTest` and `postgres/queries.sql`.

@@ -2,19 +2,22 @@ package dev.zaffre.execution.expression;
 
 import static dev.zaffre.execution.expression.ExpressionTester.createText;
 import static dev.zaffre.execution.expression.ExpressionTester.evaluateConstant;
+import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.re2j.PatternSyntax;
 import com.sun.management.ThreadMXBean;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.plan.ScalarFunction;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cost of parsing is measured in allocated bytes, which do not depend on the machine's load. */
 class RegexClassesTest {
@@ -28,9 +31,17 @@ class RegexClassesTest {
     }
 
     @Test
-    @ExpectedToFail("RE2/J's parser copies the rest of the pattern at each escape")
-    void longPatternsAreParsedInLinearTime() {
-        assertThat(measureAllocatedBytes("\\s".repeat(30_000) + "|é")).isLessThan(MAX_ALLOCATED_BYTES);
+    void cancellationDoesNotWaitForTheParser() {
+        assertThatThrownBy(() -> Cancellation.runCancellable(
+                        RegexClassesTest::isParserRunning, () -> matchesPattern("é", "\\s".repeat(60_000) + "|é")))
+                .hasMessage("The query was cancelled");
+        waitUntil("the parser ends", () -> !isParserRunning());
+    }
+
+    @Test
+    void aLongPatternKeepsItsSyntaxError() {
+        assertThatThrownBy(() -> matchesPattern("a", "a".repeat(2_000) + "("))
+                .hasMessageEndingWith("missing closing )");
     }
 
     @ParameterizedTest
@@ -75,9 +86,15 @@ class RegexClassesTest {
 
     private static long measureAllocatedBytes(String pattern) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        long startBytes = threads.getTotalThreadAllocatedBytes();
         assertThat(matchesPattern("é", pattern)).isTrue();
-        return threads.getCurrentThreadAllocatedBytes() - startBytes;
+        return threads.getTotalThreadAllocatedBytes() - startBytes;
+    }
+
+    private static boolean isParserRunning() {
+        return Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .anyMatch(frame -> frame.getClassName().equals("com.google.re2j.Parser"));
     }
 
     private static boolean matchesPattern(String text, String pattern) {

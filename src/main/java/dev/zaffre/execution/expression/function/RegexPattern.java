@@ -10,6 +10,10 @@ import dev.zaffre.common.Units;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** A user's regular expression, whose heap is bounded and accounted, and whose searches can be cancelled. */
 final class RegexPattern {
@@ -27,6 +31,13 @@ final class RegexPattern {
 
     /** A search of this many characters times instructions takes milliseconds. */
     private static final long MAX_UNCHECKED_STEP_COUNT = 1 << 20;
+
+    private static final int MAX_SYNCHRONOUS_LENGTH = 1_000;
+
+    /** RE2/J's parser takes quadratic time and cannot be interrupted, so a cancelled query leaves it behind on these threads. */
+    private static final Executor PARSER_THREADS = Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(),
+            Thread.ofPlatform().name("regex-parser-", 0).daemon().factory());
 
     private final String text;
     private final Pattern pattern;
@@ -58,21 +69,30 @@ final class RegexPattern {
 
     RegexPattern(String text, MemoryContext memory) {
         this.text = text;
-        Cancellation.throwIfCancelled();
         requireSize((double) BYTES_PER_INSTRUCTION * text.length());
         int classCount = RegexClasses.countWideClasses(text);
         if (classCount > MAX_WIDE_CLASS_COUNT) {
             throw createError("it has more than " + MAX_WIDE_CLASS_COUNT + " Unicode classes and ranges above U+07FF");
         }
+        PatternSyntax syntax = parseCancellably(() -> new PatternSyntax("(?s)" + RegexClasses.rewriteClasses(text)));
+        double heapBytes = BYTES_PER_UNICODE_CLASS * classCount
+                + BYTES_PER_INSTRUCTION * syntax.getInstructionCount()
+                + BYTES_PER_THREAD_AND_GROUP * syntax.getThreadCount() * syntax.getGroupCount();
+        requireSize(heapBytes);
+        memory.reserveHeap((long) heapBytes);
+        pattern = parseCancellably(syntax::compilePattern);
+    }
+
+    private <T> T parseCancellably(Supplier<T> parser) {
+        Cancellation.throwIfCancelled();
+        return text.length() <= MAX_SYNCHRONOUS_LENGTH
+                ? runParser(parser)
+                : Cancellation.waitForResult(CompletableFuture.supplyAsync(() -> runParser(parser), PARSER_THREADS));
+    }
+
+    private <T> T runParser(Supplier<T> parser) {
         try {
-            PatternSyntax syntax = new PatternSyntax("(?s)" + RegexClasses.rewriteClasses(text));
-            double heapBytes = BYTES_PER_UNICODE_CLASS * classCount
-                    + BYTES_PER_INSTRUCTION * syntax.getInstructionCount()
-                    + BYTES_PER_THREAD_AND_GROUP * syntax.getThreadCount() * syntax.getGroupCount();
-            requireSize(heapBytes);
-            memory.reserveHeap((long) heapBytes);
-            Cancellation.throwIfCancelled();
-            pattern = syntax.compilePattern();
+            return parser.get();
         } catch (PatternSyntaxException e) {
             throw createError(e.getDescription());
         } catch (StackOverflowError _) {
