@@ -3,6 +3,7 @@ package dev.zaffre.execution.expression;
 import static dev.zaffre.execution.expression.ExpressionTester.createText;
 import static dev.zaffre.execution.expression.ExpressionTester.evaluateConstant;
 import static dev.zaffre.testing.Polling.waitUntil;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,43 @@ class RegexClassesTest {
                 assertThat(matchesPattern(text, expected.pattern()))
                         .as("%s ~ %s", text, expected)
                         .isEqualTo(expected.matcher(text).find());
+            }
+        }
+    }
+
+    @Test
+    void alternativesKeepTheirOwnCaseSensitivity() {
+        assertThat(matchesPattern("none", "N/?A|[Nn]one")).isTrue();
+        assertThat(matchesPattern("y", "^([Yy]es|Y)$")).isFalse();
+        List<String> terms = List.of(
+                "|",
+                "|",
+                "|",
+                "N",
+                "N",
+                "n",
+                "a",
+                ".",
+                "a?",
+                "N{2}",
+                "[Nn]",
+                "[Nn]{2}",
+                "[|n]",
+                "\\|",
+                "(?:N|n)",
+                "(?i:n)",
+                "(?-i:N)",
+                "(?i)",
+                "(?-i)",
+                "(N|[Nn]a)");
+        Random random = new Random(1);
+        for (int index = 0; index < 5_000; index++) {
+            String pattern =
+                    random.ints(6, 0, terms.size()).mapToObj(terms::get).collect(joining("", "^(", ")$"));
+            for (String text : List.of("n", "N", "na", "Na", "nn", "an", "ana", "|")) {
+                assertThat(matchesPattern(text, pattern))
+                        .as("%s ~ %s", text, pattern)
+                        .isEqualTo(text.matches(pattern));
             }
         }
     }

@@ -6,18 +6,24 @@ import java.util.Set;
 
 /**
  * Rewrites the character classes of a pattern so that RE2/J, whose parser cannot be cancelled, parses them quickly. It folds
- * the case of a class one code point at a time, and merges alternative classes in quadratic time.
+ * the case of a class one code point at a time, and merges alternative classes in quadratic time. It also merges the
+ * first letters of the alternatives {@code N.|[Nn].}, although only one ignores case, unless an empty group precedes either.
  */
 final class RegexClasses {
     /** The parser copies the table of a Unicode class, and folds the case of a range one code point at a time. */
     private static final Pattern WIDE_CLASS =
             Pattern.compile("\\\\[pPwW]|\\[:\\^?(?:alpha|alnum|word|upper|lower):]|-(?:[^\\x00-\\x{7ff}]|\\\\x\\{)");
 
-    /** A quotation, a bracket expression or an escape. Terminators are optional, so that no text is scanned twice. */
+    /**
+     * A quotation, a bracket expression, an escape, a bar, or the flags of a group. Terminators are optional, so that no text
+     * is scanned twice.
+     */
     private static final Pattern TOKEN = Pattern.compile(
-            "(?s)\\\\Q.*?(?:\\\\E|$)|\\[\\^?]?(?:\\[:\\^?[a-z]+:]|\\\\.|[^]])*]?|\\\\[pP](?:\\{[^}]*}?|.)|\\\\.");
+            "(?s)\\\\Q.*?(?:\\\\E|$)|\\[\\^?]?(?:\\[:\\^?[a-z]+:]|\\\\.|[^]])*]?|\\\\[pP](?:\\{[^}]*}?|.)|\\\\."
+                    + "|\\||\\(\\?[a-zU-]*[:)]?");
 
     private static final Pattern MEMBER = Pattern.compile("(?s)\\[:\\^?[a-z]+:]|\\\\.");
+    private static final Pattern LARGE_MEMBER = Pattern.compile("\\\\[dDpPsSwW]|:]|0-9|a-z|A-Z");
     private static final Set<String> CLASSES_WITH_ALL_LETTERS = Set.of("\\w", "[:alpha:]", "[:alnum:]", "[:word:]");
     private static final Pattern CLASS_WITHOUT_LETTERS = Pattern.compile("\\\\W|\\[\\^?(?:\\\\[Wds]|0-9|[ _.,'])+-?]");
 
@@ -36,8 +42,19 @@ final class RegexClasses {
         String suffix = countWideClasses(text) > MAX_MERGED_CLASS_COUNT ? "{1})" : ")";
         StringBuilder result = new StringBuilder();
         int endIndex = 0;
+        boolean hasAlternatives = text.contains("|");
+        boolean hasInnerFlags = false;
         for (Matcher tokens = TOKEN.matcher(text); tokens.find(); ) {
             String token = tokens.group();
+            boolean isInnerGroup = token.startsWith("(") && (tokens.start() > 0 || token.endsWith(":"));
+            hasInnerFlags |= isInnerGroup && token.endsWith(")");
+            boolean mayBeCasePair =
+                    token.startsWith("[") && !LARGE_MEMBER.matcher(token).find();
+            if (hasAlternatives && (isInnerGroup || mayBeCasePair || (hasInnerFlags && token.equals("|")))) {
+                int groupIndex = token.equals("|") ? tokens.end() : tokens.start();
+                result.append(text, endIndex, groupIndex).append("(?:)");
+                endIndex = groupIndex;
+            }
             if (!token.startsWith("\\Q") && WIDE_CLASS.matcher(token).find()) {
                 result.append(text, endIndex, tokens.start())
                         .append(wrapClass(token, ignoresCase))
