@@ -23,7 +23,8 @@ Equal rows do not prove a repeat, so the first two are refused and not skipped. 
 the range of a merged file.
 
 **Limits.** The stored data cannot tell a deleted row from one that was never appended. So an id that is reused with some of its rows and
-new ones is a repeat, as in `72eaf68`, and a repeat with `--replace-where` after a delete and a drain is a correction. Each has an expected failure.
+new ones is a repeat, as in `72eaf68`, and a repeat with `--replace-where` after a delete and a drain is a correction. Both
+[were later refused](ambiguous-repeats-of-earlier-releases.md).
 
 **Cost.** One more request type, and one more field in a worker's response to an import. Only tables with such tags pay: each source
 reads 16 splits again, and those requests read the tagged files whose bounds admit the sample; not measured. They fail while such a file

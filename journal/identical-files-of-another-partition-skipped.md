@@ -12,7 +12,7 @@ that has each directory which gives this request a value. Hashing all directorie
 `attempt=2/batch` would be stored twice.
 
 **Limit.** The tags of earlier releases have no directories, and their repeats must still be recognized, so the two cases cannot be told apart
-there. `UpgradeTest` has an expected failure.
+there. Both [were later refused](ambiguous-repeats-of-earlier-releases.md).
 
 **Cost.** One byte in each tag, and about 33 for each such directory.
 

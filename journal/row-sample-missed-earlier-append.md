@@ -10,5 +10,6 @@ was stored again after a drain. The former also happened without a delete if a c
 **Fix.** The sample takes a pseudo-random row from each stride. A timestamp column is not compared in a split where it has a NULL or an infinity.
 
 **Cost.** Rows that differ only in such a column count as equal, so a reused id is a repeat, and an append after a drain may need an id.
+That [was fixed later](null-timestamp-refused-new-append.md).
 
 **Test.** `RowSampleTest`.

@@ -4,17 +4,19 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.FileImport.FileNaming;
 import dev.zaffre.storage.TableAdministration.Append;
 import dev.zaffre.storage.manifest.ContentHash;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.manifest.NamedRequest;
-import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Recognizes the repeats of one append. Its rows have the tag {@code REQUEST:CONTENT:FILE} in {@link Manifest.Entry#requestIds}.
  * REQUEST is a hash of the explicit request id; without one, it is the content id and CONTENT is empty. FILE identifies the
  * source file of an import on the workers, because the set of those files changes with the set of workers. The tags of the
- * release 72eaf68 are only REQUEST, so where that does not decide, a sample of the rows is compared with the stored ones.
+ * release 72eaf68 are only REQUEST, so where that does not decide, the rows are compared with the stored ones.
  * Except in the tags of earlier releases, CONTENT is followed by {@code @} and a hash of each {@code column=value} directory of
- * the source path, whether or not it gave a value.
+ * the source path and of the targets of its links, whether or not it gave a value.
  */
 final class AppendIdentity {
     private static final String SEPARATOR = Manifest.REQUEST_ID_SEPARATOR;
@@ -43,18 +45,14 @@ final class AppendIdentity {
     private final Supplier<FileImport> files;
     private final RowSearch rowSearch;
 
-    /** A hash of the files and the predicate for each of {@link FileImport#listSourceFileIds}. */
-    private final Supplier<List<String>> contentIds;
+    private final Supplier<List<FileNaming>> namings;
 
     AppendIdentity(Append request, Supplier<FileImport> files, RowSearch rowSearch) {
         this.request = request;
         this.files = files;
         this.rowSearch = rowSearch;
         explicitId = request.requestId() == null ? null : ContentHash.compute("id " + request.requestId());
-        contentIds = Suppliers.memoize(() -> files.get().listSourceFileIds().stream()
-                .map(ids -> ContentHash.compute(
-                        "files " + new TreeSet<>(ids) + requireNonNullElse(request.predicate(), "")))
-                .toList());
+        namings = Suppliers.memoize(() -> files.get().listNamings());
     }
 
     /** Returns whether {@code table} has rows that the previous release appended. */
@@ -69,17 +67,18 @@ final class AppendIdentity {
 
     /**
      * Throws INVALID_REQUEST if this request, which is not an exact repeat, may be an append of 72eaf68 without the files of a
-     * drained worker. With a predicate, a row that the table lacks makes it a correction.
+     * drained worker. A row that the table lacks does not make it a correction, because that row may have been deleted.
      */
     void refusePartialLegacyRepeat(ManifestIndex table) {
         if (explicitId != null || !request.source().onWorkers()) {
             return;
         }
-        List<RowSample> samples = files.get().sampleRows();
-        Set<Long> matches = rowSearch.findRows(table.getManifest(), AppendIdentity::isLegacyTag, samples);
-        if (!matches.isEmpty()
-                && (request.predicate() == null
-                        || samples.stream().allMatch(sample -> matches.containsAll(sample.rowHashes())))) {
+        if (!rowSearch
+                .findRows(
+                        table.getManifest(),
+                        AppendIdentity::isLegacyTag,
+                        files.get().sampleRows())
+                .isEmpty()) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
                     ("Rows of %s were already appended to %s by an earlier release, perhaps with those of a worker that is now"
@@ -90,8 +89,8 @@ final class AppendIdentity {
 
     /** Adds {@code stored}, the result of {@link FileImport#storeFiles}, to {@code revision} as the rows of this append. */
     void appendFiles(ManifestRevision revision, Manifest stored) {
-        String contentId = contentIds.get().getFirst();
-        String directoryHashes = PartitionPaths.listPartitionDirectories(getSourcePath()).stream()
+        String contentId = computeContentId(namings.get().getFirst());
+        String directoryHashes = files.get().listSourceDirectories().stream()
                 .map(ContentHash::compute)
                 .collect(Collectors.joining(DIRECTORY_SEPARATOR, DIRECTORY_SEPARATOR, ""));
         String prefix = (explicitId == null ? contentId + SEPARATOR : explicitId + SEPARATOR + contentId)
@@ -124,8 +123,9 @@ final class AppendIdentity {
         if (!content.isEmpty() && !matchesUnlessAbsent(() -> hasContent(table, content))) {
             throw createReuseError("it had other files or another predicate");
         }
-        if (content.isEmpty() && !matchesUnlessAbsent(() -> hasSampledRow(table, requestId))) {
-            throw createReuseError("it had other files, or nearly all of its rows were deleted");
+        if (content.isEmpty() && !matchesUnlessAbsent(() -> hasSameRows(table.getManifest(), requestId))) {
+            throw createReuseError(
+                    "it had other files, such as those of a drained worker, or some of its rows were deleted");
         }
         return true;
     }
@@ -135,35 +135,36 @@ final class AppendIdentity {
     }
 
     private boolean hasContent(ManifestIndex table, String content) {
-        return contentIds.get().stream().anyMatch(id -> content.startsWith(id) && isSameSource(table, id, content))
+        return namings.get().stream()
+                        .anyMatch(naming ->
+                                content.startsWith(computeContentId(naming)) && mayBeSameSource(naming, content))
                 || EnumSet.of(Overlap.ALL, Overlap.DELETED).contains(computeOverlap(table));
     }
 
-    /**
-     * Returns whether the append whose tag has {@code content}, and which was stored under {@code contentId}, had the source of
-     * this one. Any but the first content id omits or adds partition values, so identical files from elsewhere may have it too.
-     */
-    private boolean isSameSource(ManifestIndex table, String contentId, String content) {
-        if (contentId.equals(contentIds.get().getFirst()) || !content.contains(DIRECTORY_SEPARATOR)) {
-            return true;
-        }
-        List<String> directories = PartitionPaths.listValueDirectories(
-                getSourcePath(),
-                Manifest.listStoredColumns(table.getManifest().schema().columns()));
-        return !directories.isEmpty()
-                && directories.stream().map(ContentHash::compute).allMatch(content::contains);
+    /** Returns a hash of the files and the predicate. */
+    private String computeContentId(FileNaming naming) {
+        return ContentHash.compute(
+                "files " + new TreeSet<>(naming.fileIds()) + requireNonNullElse(request.predicate(), ""));
     }
 
-    private Path getSourcePath() {
-        return Path.of(request.source().directory());
+    /** Identical files from elsewhere also have a {@code naming} that omits directories, so {@code tag} must record those. */
+    private static boolean isSameSource(FileNaming naming, String tag) {
+        return naming.omittedDirectories().stream().map(ContentHash::compute).allMatch(tag::contains);
     }
 
-    private boolean hasSampledRow(ManifestIndex table, String legacyTag) {
+    private static boolean mayBeSameSource(FileNaming naming, String tag) {
+        return !tag.contains(DIRECTORY_SEPARATOR) || isSameSource(naming, tag);
+    }
+
+    /** The checksum covers every row, and the sample also the bounds of the partition columns. */
+    private boolean hasSameRows(Manifest table, String legacyTag) {
         List<RowSample> samples = files.get().sampleRows();
-        return samples.isEmpty()
-                || !rowSearch
-                        .findRows(table.getManifest(), legacyTag::equals, samples)
-                        .isEmpty();
+        List<Column> columns = samples.stream()
+                .flatMap(sample -> sample.hashedColumns().stream())
+                .distinct()
+                .toList();
+        return !rowSearch.findRows(table, legacyTag::equals, samples).isEmpty()
+                && files.get().sumRowHashes(columns) == rowSearch.sumRowHashes(table, legacyTag, columns);
     }
 
     /** A repeat with an explicit id succeeds after its files were removed. */
@@ -179,10 +180,23 @@ final class AppendIdentity {
     }
 
     private boolean hasSameFiles(ManifestIndex table) {
-        if (contentIds.get().stream()
-                .anyMatch(id -> table.streamRequestIds(id)
-                        .anyMatch(tag -> isSameSource(table, id, getField(tag, CONTENT_FIELD))))) {
-            return true;
+        Set<String> unrecordedDirectories = new TreeSet<>();
+        for (FileNaming naming : namings.get()) {
+            for (String tag : table.streamRequestIds(computeContentId(naming)).toList()) {
+                if (isSameSource(naming, tag)) {
+                    return true;
+                }
+                if (mayBeSameSource(naming, tag)) {
+                    unrecordedDirectories.addAll(naming.omittedDirectories());
+                }
+            }
+        }
+        if (!unrecordedDirectories.isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    ("The files of %s, or identical ones, were already appended to %s by an earlier release, without the values"
+                                    + " of %s; no table was changed. If this is not a repeat, name a new --request-id")
+                            .formatted(request.source().directory(), request.tableName(), unrecordedDirectories));
         }
         // With a predicate, a new file makes the request a correction, but a missing one may also be that of a drained
         // worker.
@@ -202,7 +216,7 @@ final class AppendIdentity {
         NONE,
         PARTIAL,
         ALL,
-        /** All, but some have no rows: either a reload, or a repeat without the files of a drained worker. */
+        /** All, but some have no rows, or had other names: either a reload, or a repeat without the files of a drained worker. */
         DELETED
     }
 
@@ -214,17 +228,13 @@ final class AppendIdentity {
                 .filter(entry -> entry.countRows() > 0)
                 .map(entry -> computeFileField(entry.requestIds()))
                 .collect(Collectors.toSet());
-        Set<String> storedFields = Stream.concat(
+        Map<String, List<String>> tagsByField = Stream.concat(
                         table.streamRequestIds(""), table.getManifest().deletedRequestIds().stream())
-                .map(tag -> getField(tag, FILE_FIELD))
-                .collect(Collectors.toSet());
-        long storedCount = fields.stream().filter(storedFields::contains).count();
+                .collect(Collectors.groupingBy(tag -> getField(tag, FILE_FIELD)));
+        long storedCount = fields.stream().filter(tagsByField::containsKey).count();
         if (storedCount == 0) {
-            // A new link to a stored file may have taken the place of the one that named it.
-            boolean hasStoredLink = shards.listLinkFileIds().stream()
-                    .map(id -> computeFileField(List.of(Long.toHexString(id))))
-                    .anyMatch(storedFields::contains);
-            return hasStoredLink ? Overlap.PARTIAL : Overlap.NONE;
+            return computeRenamedOverlap(
+                    tagsByField, namings.get().getFirst().fileIds().size() - fields.size());
         }
         if (storedCount < fields.size()) {
             return Overlap.PARTIAL;
@@ -232,6 +242,24 @@ final class AppendIdentity {
         Set<String> fieldsWithRows =
                 table.streamRequestIds("").map(tag -> getField(tag, FILE_FIELD)).collect(Collectors.toSet());
         return fieldsWithRows.containsAll(fields) ? Overlap.ALL : Overlap.DELETED;
+    }
+
+    /** A new link or a new partition value changes the name of a stored file. The table has no tag for an empty file. */
+    private Overlap computeRenamedOverlap(Map<String, List<String>> tagsByField, int emptyFileCount) {
+        Overlap overlap = Overlap.NONE;
+        for (FileNaming naming : namings.get()) {
+            long storedCount = naming.fileIds().stream()
+                    .map(id -> tagsByField.getOrDefault(computeFileField(List.of(Long.toHexString(id))), List.of()))
+                    .filter(tags -> tags.stream().anyMatch(tag -> mayBeSameSource(naming, tag)))
+                    .count();
+            if (storedCount > 0) {
+                if (storedCount + emptyFileCount == naming.fileIds().size()) {
+                    return Overlap.DELETED;
+                }
+                overlap = Overlap.PARTIAL;
+            }
+        }
+        return overlap;
     }
 
     private String computeFileField(List<String> sourceIds) {

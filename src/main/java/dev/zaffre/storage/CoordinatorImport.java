@@ -7,9 +7,7 @@ import dev.zaffre.storage.manifest.StagingDirectory;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Imports files from the coordinator's machine. The coordinator converts them, and the workers copy them from it. */
 final class CoordinatorImport implements FileImport {
@@ -41,9 +39,20 @@ final class CoordinatorImport implements FileImport {
     }
 
     @Override
-    public List<Set<Long>> listSourceFileIds() {
-        return Stream.concat(Stream.of(source.getFileIds()), source.getEarlierFileIds().values().stream())
-                .toList();
+    public List<FileNaming> listNamings() {
+        return FileNaming.listNamings(source.getFileIds(), source.getEarlierFileIds(), source.getOmittedDirectories());
+    }
+
+    @Override
+    public List<String> listSourceDirectories() {
+        return target.options().sourceDirectories();
+    }
+
+    @Override
+    public long sumRowHashes(List<Column> columns) {
+        return source.computeChecksums(columns).stream()
+                .mapToLong(SourceTable.FileChecksum::rowHashSum)
+                .sum();
     }
 
     @Override

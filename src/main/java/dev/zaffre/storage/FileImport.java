@@ -4,18 +4,42 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.storage.manifest.Manifest;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The Parquet files of one table command, on their way to the workers. Its methods block. */
 interface FileImport {
+    /**
+     * The Parquet files under one set of names.
+     *
+     * @param fileIds the hashes of the name and the content of each file
+     * @param omittedDirectories the partition directories that give this import a value, and that these names lack
+     */
+    record FileNaming(Set<Long> fileIds, Set<String> omittedDirectories) {
+        static List<FileNaming> listNamings(
+                Set<Long> fileIds, Map<String, Set<Long>> earlierFileIds, Map<String, Set<String>> omittedDirectories) {
+            return Stream.concat(
+                            Stream.of(new FileNaming(fileIds, Set.of())),
+                            earlierFileIds.entrySet().stream()
+                                    .map(ids -> new FileNaming(
+                                            ids.getValue(), omittedDirectories.getOrDefault(ids.getKey(), Set.of()))))
+                    .distinct()
+                    .toList();
+        }
+    }
+
     /** Returns the columns of a supported type. */
     List<Column> getColumns();
 
-    /**
-     * Returns the hashes of the name and the content of each Parquet file. The first set has the names of this import, and each
-     * other one names that an earlier attempt may have given the same files.
-     */
-    List<Set<Long>> listSourceFileIds();
+    /** Returns the naming of this import, followed by those that an earlier attempt may have given the same files. */
+    List<FileNaming> listNamings();
+
+    /** See {@link ImportOptions#sourceDirectories}. */
+    List<String> listSourceDirectories();
+
+    /** Returns the sum of {@link RowSample#hashRows} over all rows. It reads every file again. */
+    long sumRowHashes(List<Column> columns);
 
     /** See {@link SourceTable#sampleRows}. */
     List<RowSample> sampleRows();

@@ -1,6 +1,7 @@
 package dev.zaffre.storage;
 
 import com.google.common.collect.Sets;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.manifest.AppendPlacement;
 import dev.zaffre.storage.manifest.CatalogState;
@@ -64,7 +65,7 @@ final class FileImporter {
         WorkerCalls.requireWorkers(table.replicaCount(), workers.size());
         ImportTarget target = new ImportTarget(
                 table.schema().name(),
-                ImportOptions.forAppend(index, Path.of(source.directory())),
+                createAppendOptions(index, source),
                 table.replicaCount(),
                 state.drainedWorkerIds());
         if (source.onWorkers()) {
@@ -80,6 +81,19 @@ final class FileImporter {
                 target,
                 files.sliceFiles(Math.max(MIN_SLICE_ROW_COUNT, files.getRowCount() / workers.size())),
                 manifest -> placement.assignWorkers(manifest, Holdings.createRing(workers), table.replicaCount()));
+    }
+
+    private static ImportOptions createAppendOptions(ManifestIndex table, TableAdministration.Source source) {
+        Path path = Path.of(source.directory());
+        List<Column> columns =
+                Manifest.listStoredColumns(table.getManifest().schema().columns());
+        if (source.onWorkers()) {
+            // A link on a worker may lead to a directory of any column.
+            return ImportOptions.forAppend(table, path, columns);
+        }
+        Path expanded = PartitionPaths.expandLinks(Path.of(""), path);
+        return ImportOptions.forAppend(table, path, PartitionPaths.listOuterColumns(expanded, columns))
+                .withSourcePath(expanded);
     }
 
     private static SourceTable openSource(ImportTarget target, TableAdministration.Source source) {

@@ -10,8 +10,8 @@ import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.SchemaMerger;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * How Parquet files become files of a table.
@@ -20,9 +20,11 @@ import java.util.List;
  * @param knownColumns columns that the table has already, which decide how partition directories are read
  * @param salt is mixed into the file ids unless it is 0, so that a table can have the same content twice
  * @param isBackground whether queries may be reading the table, so that the conversion leaves them most of the cores
- * @param outerPartitions the {@link PartitionPaths#listOuterDirectories} of the source that name a partition column of the table
+ * @param outerPartitions the {@link PartitionPaths#listOuterDirectories} of the source that name one of {@code partitionColumns}
  * @param earlierOuterPartitions the other values that {@code outerPartitions} may have had in an earlier attempt
  * @param legacyPrefixes see {@link PartitionPaths#listLegacyPrefixes}
+ * @param partitionColumns those of {@code knownColumns} to which an outer directory gives a value
+ * @param sourceDirectories the {@link PartitionPaths#listPartitionDirectories} of the source of an append
  */
 public record ImportOptions(
         List<String> clusteringKey,
@@ -31,42 +33,64 @@ public record ImportOptions(
         boolean isBackground,
         List<String> outerPartitions,
         List<List<String>> earlierOuterPartitions,
-        List<String> legacyPrefixes) {
+        List<String> legacyPrefixes,
+        List<Column> partitionColumns,
+        List<String> sourceDirectories) {
     private static final int CORES_PER_BACKGROUND_THREAD = 4;
 
     static ImportOptions forNewTable(List<String> clusteringKey) {
-        return new ImportOptions(clusteringKey, List.of(), 0, false, List.of(), List.of(), List.of());
+        return new ImportOptions(
+                clusteringKey, List.of(), 0, false, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     static ImportOptions forReplacement(List<String> clusteringKey) {
-        return new ImportOptions(clusteringKey, List.of(), 0, true, List.of(), List.of(), List.of());
+        return new ImportOptions(
+                clusteringKey, List.of(), 0, true, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
-    static ImportOptions forAppend(ManifestIndex table, Path source) {
+    /** Only {@code outerColumns} may have an outer directory. The node that has the files completes the result by {@link #withSourcePath}. */
+    static ImportOptions forAppend(ManifestIndex table, Path source, List<Column> outerColumns) {
         Manifest manifest = table.getManifest();
         List<Column> columns = Manifest.listStoredColumns(manifest.schema().columns());
-        List<String> candidates = PartitionPaths.listOuterDirectories(source, columns);
-        List<String> outerPartitions = candidates.stream()
-                .filter(directory -> PartitionPaths.namesPartitionColumn(directory, manifest))
-                .toList();
         return new ImportOptions(
                 manifest.clusteringKey(),
                 columns,
                 createSalt(),
                 true,
-                outerPartitions,
-                Sets.powerSet(new LinkedHashSet<>(candidates)).stream()
-                        .map(List::copyOf)
-                        .filter(subset -> !subset.equals(outerPartitions))
+                List.of(),
+                List.of(),
+                AppendIdentity.hasLegacyAppends(table) ? PartitionPaths.listLegacyPrefixes(source, columns) : List.of(),
+                PartitionPaths.listPartitionColumns(outerColumns, manifest),
+                List.of());
+    }
+
+    /** Returns these options with the outer partitions of {@code source}, a result of {@link PartitionPaths#expandLinks}. */
+    ImportOptions withSourcePath(Path source) {
+        return new ImportOptions(
+                clusteringKey,
+                knownColumns,
+                salt,
+                isBackground,
+                PartitionPaths.listOuterDirectories(source, partitionColumns),
+                Sets.powerSet(Set.copyOf(PartitionPaths.listOuterColumns(source, knownColumns))).stream()
+                        .map(columns -> PartitionPaths.listOuterDirectories(source, List.copyOf(columns)))
                         .toList(),
-                AppendIdentity.hasLegacyAppends(table)
-                        ? PartitionPaths.listLegacyPrefixes(source, columns)
-                        : List.of());
+                legacyPrefixes,
+                partitionColumns,
+                PartitionPaths.listPartitionDirectories(source));
     }
 
     ImportOptions withKnownColumns(List<Column> columns) {
         return new ImportOptions(
-                clusteringKey, columns, salt, isBackground, outerPartitions, earlierOuterPartitions, legacyPrefixes);
+                clusteringKey,
+                columns,
+                salt,
+                isBackground,
+                outerPartitions,
+                earlierOuterPartitions,
+                legacyPrefixes,
+                partitionColumns,
+                sourceDirectories);
     }
 
     boolean isAppend() {

@@ -1,8 +1,10 @@
 package dev.zaffre.storage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,8 +49,7 @@ final class PartitionPaths {
         List<Path> listPlainLinkTargets() {
             return Stream.iterate(path, ancestor -> ancestor.resolveSibling(""))
                     .limit(1 + CharMatcher.is('/').countIn(relativeName))
-                    .filter(link -> Files.isSymbolicLink(link) && !isPartition(String.valueOf(link.getFileName())))
-                    .filter(Files::isDirectory)
+                    .filter(PartitionPaths::isPlainDirectoryLink)
                     .map(PartitionPaths::getRealPath)
                     .toList()
                     .reversed();
@@ -179,23 +181,71 @@ final class PartitionPaths {
                 .toList();
     }
 
-    /** Returns the directories of {@code source} that may give a value to one of {@code columns} or add a column. */
-    static List<String> listValueDirectories(Path source, List<Column> columns) {
-        return Stream.concat(
-                        listOuterDirectories(source, columns).stream(),
-                        listComponents(source).reversed().stream().takeWhile(PartitionPaths::isPartition))
+    /** Returns the partition directories of {@code fileName}, except for those that its {@code storedColumnNames} hide. */
+    static Stream<String> streamValueDirectories(String fileName, List<String> storedColumnNames) {
+        List<String> components = Splitter.on('/').splitToList(fileName);
+        return components.subList(1, components.size() - 1).stream()
+                .filter(name -> isPartition(name) && !namesAnyColumn(name, storedColumnNames));
+    }
+
+    /**
+     * Returns {@code source} with the partition directories of each link's target before that link, for the columns that it lacks:
+     * {@code day=3/latest/batch} for {@code latest/batch}. The result does not exist on the disk.
+     *
+     * @param baseDirectory the directory against which a relative {@code source} is resolved
+     */
+    static Path expandLinks(Path baseDirectory, Path source) {
+        Path prefix = requireNonNullElse(source.getRoot(), Path.of(""));
+        Path expanded = prefix;
+        for (Path component : source.normalize()) {
+            prefix = prefix.resolve(component);
+            Path path = baseDirectory.resolve(prefix);
+            if (isPlainDirectoryLink(path)) {
+                Set<String> columnNames = Partitions.parseValues("/" + expanded + "/" + source.normalize() + "/")
+                        .keySet();
+                for (Path name : getRealPath(path)) {
+                    if (isPartition(name.toString()) && !namesAnyColumn(name.toString(), columnNames)) {
+                        requireUtf8(name);
+                        expanded = expanded.resolve(name);
+                    }
+                }
+            }
+            expanded = expanded.resolve(component);
+        }
+        return expanded;
+    }
+
+    private static boolean isPlainDirectoryLink(Path path) {
+        return Files.isSymbolicLink(path)
+                && !isPartition(String.valueOf(path.getFileName()))
+                && Files.isDirectory(path);
+    }
+
+    /** Returns those of {@code columns} that have one of the {@link #listOuterDirectories} of {@code source}. */
+    static List<Column> listOuterColumns(Path source, List<Column> columns) {
+        List<String> directories = listOuterDirectories(source, columns);
+        return columns.stream()
+                .filter(column ->
+                        !selectDirectories(directories, List.of(column)).isEmpty())
                 .toList();
     }
 
-    /** Returns whether {@code table} is empty, or has had a file below a partition directory for the same column as {@code directoryName}. */
-    static boolean namesPartitionColumn(String directoryName, Manifest table) {
-        return table.schema().rowCount() == 0
-                || namesAnyColumn(directoryName, table.replacedPartitionColumns())
-                || table.parts().stream()
-                        .flatMap(part -> part.entries().stream())
-                        .anyMatch(entry -> namesAnyColumn(
-                                directoryName,
-                                Partitions.parseValues(entry.name()).keySet()));
+    /** Returns those of {@code columns} for which {@code table} has had a file below a partition directory; all if it is empty. */
+    static List<Column> listPartitionColumns(List<Column> columns, Manifest table) {
+        if (table.schema().rowCount() == 0) {
+            return columns;
+        }
+        Set<String> otherNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        otherNames.addAll(Lists.transform(columns, Column::name));
+        table.replacedPartitionColumns().forEach(otherNames::remove);
+        table.parts().stream()
+                .flatMap(part -> part.entries().stream())
+                .takeWhile(_ -> !otherNames.isEmpty())
+                .filter(entry -> entry.name().contains("="))
+                .forEach(entry -> Partitions.parseValues(entry.name()).keySet().forEach(otherNames::remove));
+        return columns.stream()
+                .filter(column -> !otherNames.contains(column.name()))
+                .toList();
     }
 
     /**

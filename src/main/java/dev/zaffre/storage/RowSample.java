@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.conversion.ColumnStatistics;
@@ -22,10 +23,9 @@ import java.util.stream.IntStream;
 /**
  * Evenly distributed rows of one split of a source file, by which a table's copy of that split is recognized.
  *
- * @param hashedColumns the table's columns that the file stores; releases differ in the partition columns that they add,
- *     and in the columns of {@link #mayHaveSentinelTimestamps}
+ * @param hashedColumns the table's columns that the file stores; releases differ in the partition columns that they add
  * @param rowHashes the hash of {@code hashedColumns} for each sampled row
- * @param statistics of the split, also for its partition columns
+ * @param statistics of the split, also for its partition columns, but not for those that {@link #mayHaveSentinelTimestamps}
  */
 record RowSample(List<Column> hashedColumns, Set<Long> rowHashes, Map<String, ChunkStatistics> statistics) {
     private static final int MAX_ROW_COUNT = 64;
@@ -33,23 +33,21 @@ record RowSample(List<Column> hashedColumns, Set<Long> rowHashes, Map<String, Ch
     /** Samples a split of {@code file}. Each of {@code columns} has the type that it has in the table. */
     static RowSample readSplit(SourceFile file, int splitIndex, List<Column> columns) {
         int rowCount = file.index().getRowCount(splitIndex);
-        BiFunction<Column, MemoryContext, Vector> readColumn = (column, memory) ->
-                file.readSplit(splitIndex, List.of(column), memory).getFirst();
         Map<String, ChunkStatistics> statistics = new HashMap<>();
         for (Column column : columns) {
             try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-                Vector values = readColumn.apply(column, memory);
+                Vector values =
+                        file.readSplit(splitIndex, List.of(column), memory).getFirst();
                 if (!mayHaveSentinelTimestamps(values, rowCount)) {
                     statistics.put(column.name(), ColumnStatistics.compute(values, rowCount));
                 }
             }
         }
         List<Column> hashedColumns = columns.stream()
-                .filter(column -> statistics.containsKey(column.name()))
                 .filter(column ->
                         SchemaMerger.findName(file.columnNames(), column.name()).isPresent())
                 .toList();
-        long[] hashes = hashRows(hashedColumns, rowCount, readColumn);
+        long[] hashes = hashSplit(file, splitIndex, hashedColumns);
         return new RowSample(
                 hashedColumns,
                 selectIndexes(rowCount, MAX_ROW_COUNT)
@@ -65,6 +63,20 @@ record RowSample(List<Column> hashedColumns, Set<Long> rowHashes, Map<String, Ch
                         .anyMatch(row -> values.isNull(row) || Math.abs(values.getLong(row)) == Long.MAX_VALUE);
     }
 
+    /** Returns {@code values} with each NULL or infinite timestamp as the finite one that 72eaf68 may have stored for it. */
+    private static Vector replaceSentinelTimestamps(Vector values, int rowCount, MemoryContext memory) {
+        if (!values.type().equals(Type.TIMESTAMP)) {
+            return values;
+        }
+        Buffer micros = memory.allocateZeroed((long) Long.BYTES * rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            long value = values.isNull(row) ? Long.MIN_VALUE : values.getLong(row);
+            boolean isSentinel = value <= -Long.MAX_VALUE || value == Long.MAX_VALUE;
+            micros.setLong(row, isSentinel ? Math.floorDiv(value, 1_000) : value);
+        }
+        return new Vector(Type.TIMESTAMP, micros, null, null);
+    }
+
     /**
      * Returns a pseudo-random index from each of at most {@code limit} equal ranges below {@code size}. A fixed stride would select
      * only one value of a periodic column.
@@ -78,12 +90,23 @@ record RowSample(List<Column> hashedColumns, Set<Long> rowHashes, Map<String, Ch
         });
     }
 
+    static long[] hashSplit(SourceFile file, int splitIndex, List<Column> columns) {
+        return hashRows(
+                columns,
+                file.index().getRowCount(splitIndex),
+                (column, memory) ->
+                        file.readSplit(splitIndex, List.of(column), memory).getFirst());
+    }
+
     /** Returns the hash of each row. Only one column is in memory at a time. */
     static long[] hashRows(List<Column> columns, int rowCount, BiFunction<Column, MemoryContext, Vector> readColumn) {
         long[] hashes = new long[rowCount];
         for (Column column : columns) {
             try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-                Hashing.combineColumn(readColumn.apply(column, memory), rowCount, hashes);
+                Hashing.combineColumn(
+                        replaceSentinelTimestamps(readColumn.apply(column, memory), rowCount, memory),
+                        rowCount,
+                        hashes);
             }
         }
         return hashes;

@@ -36,7 +36,8 @@ final class RowSearch {
 
     record Request(List<FileRows> files, List<Column> hashedColumns, Set<Long> rowHashes) {}
 
-    record Matches(Set<Long> rowHashes) {}
+    /** The {@code rowHashes} that were found, and the {@code rowHashSum} of all searched rows. */
+    record Matches(Set<Long> rowHashes, long rowHashSum) {}
 
     private final Holdings holdings;
     private final WorkerCalls workerCalls;
@@ -49,13 +50,14 @@ final class RowSearch {
     /** Handles {@link #FIND_ROWS} on a worker. */
     static Matches scanFiles(Request request, FileStore files) {
         Set<Long> matches = new HashSet<>();
+        long rowHashSum = 0;
         for (FileRows rows : request.files()) {
             LocalFile file = files.getFile(rows.fileId());
             for (int splitIndex = 0; splitIndex < file.getIndex().getSplitCount(); splitIndex++) {
-                scanSplit(request, file, splitIndex, rows.requestIndexes(), matches);
+                rowHashSum += scanSplit(request, file, splitIndex, rows.requestIndexes(), matches);
             }
         }
-        return new Matches(matches);
+        return new Matches(matches, rowHashSum);
     }
 
     /** Returns the row hashes of {@code samples} that occur in the appends of {@code table} whose tag satisfies {@code isSearched}. */
@@ -72,18 +74,34 @@ final class RowSearch {
                     Set<Long> rowHashes = group.stream()
                             .flatMap(sample -> sample.rowHashes().stream())
                             .collect(Collectors.toSet());
-                    workerCalls
-                            .repeatAfterWorkerLoss(Set.of(), _ -> {
-                                Map<Worker, List<FileRows>> filesByHolder = assignHolders(candidates, isSearched);
-                                return workerCalls.callWorkers(
-                                        List.copyOf(filesByHolder.keySet()),
-                                        FIND_ROWS,
-                                        holder -> new Request(
-                                                requireNonNull(filesByHolder.get(holder)), hashedColumns, rowHashes));
-                            })
+                    scanEntries(candidates, isSearched, hashedColumns, rowHashes)
                             .forEach(response -> matches.addAll(response.rowHashes()));
                 });
         return matches;
+    }
+
+    /** Returns the sum of {@link RowSample#hashRows} over the rows of {@code table} that have {@code tag}. */
+    long sumRowHashes(Manifest table, String tag, List<Column> columns) {
+        List<Manifest.Entry> entries = table.entries().stream()
+                .filter(entry -> entry.requestIds().contains(tag))
+                .toList();
+        return scanEntries(entries, tag::equals, columns, Set.of()).stream()
+                .mapToLong(Matches::rowHashSum)
+                .sum();
+    }
+
+    private List<Matches> scanEntries(
+            List<Manifest.Entry> entries,
+            Predicate<String> isSearched,
+            List<Column> hashedColumns,
+            Set<Long> rowHashes) {
+        return workerCalls.repeatAfterWorkerLoss(Set.of(), _ -> {
+            Map<Worker, List<FileRows>> filesByHolder = assignHolders(entries, isSearched);
+            return workerCalls.callWorkers(
+                    List.copyOf(filesByHolder.keySet()),
+                    FIND_ROWS,
+                    holder -> new Request(requireNonNull(filesByHolder.get(holder)), hashedColumns, rowHashes));
+        });
     }
 
     private Map<Worker, List<FileRows>> assignHolders(List<Manifest.Entry> entries, Predicate<String> isSearched) {
@@ -106,7 +124,8 @@ final class RowSearch {
         return filesByHolder;
     }
 
-    private static void scanSplit(
+    /** Returns the sum of the hashes of the searched rows. */
+    private static long scanSplit(
             Request request, LocalFile file, int splitIndex, Set<Integer> requestIndexes, Set<Long> matches) {
         long[] hashes = RowSample.hashRows(
                 request.hashedColumns(),
@@ -114,11 +133,16 @@ final class RowSearch {
                 (column, memory) -> readColumn(file, splitIndex, column, memory));
         try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             Vector indexes = readColumn(file, splitIndex, FileRewriter.REQUEST_COLUMN, memory);
+            long rowHashSum = 0;
             for (int row = 0; row < hashes.length; row++) {
-                if (request.rowHashes().contains(hashes[row]) && requestIndexes.contains((int) indexes.getLong(row))) {
-                    matches.add(hashes[row]);
+                if (requestIndexes.contains((int) indexes.getLong(row))) {
+                    rowHashSum += hashes[row];
+                    if (request.rowHashes().contains(hashes[row])) {
+                        matches.add(hashes[row]);
+                    }
                 }
             }
+            return rowHashSum;
         }
     }
 

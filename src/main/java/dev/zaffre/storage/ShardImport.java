@@ -22,6 +22,7 @@ import dev.zaffre.transport.codec.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,14 @@ final class ShardImport implements FileImport {
     static final RequestType<DirectoryImport, Shard> IMPORT_DIRECTORY =
             new RequestType<>("storage.import_directory", DirectoryImport.class, Shard.class);
 
+    /** To a worker: hash the rows of a directory on its own machine. */
+    static final RequestType<ChecksumRequest, Checksums> COMPUTE_CHECKSUMS =
+            new RequestType<>("storage.compute_checksums", ChecksumRequest.class, Checksums.class);
+
+    record ChecksumRequest(DirectoryImport source, List<Column> columns) {}
+
+    record Checksums(List<SourceTable.FileChecksum> files) {}
+
     /** The files below {@code directory}, which is absolute or relative to the node's directory, as a part of a table. */
     record DirectoryImport(String tableName, String directory, ImportOptions options) {}
 
@@ -42,16 +51,21 @@ final class ShardImport implements FileImport {
      *
      * @param earlierFileIds see {@link SourceTable#getEarlierFileIds}
      * @param rowSamples see {@link SourceTable#sampleRows}
+     * @param omittedDirectories see {@link SourceTable#getOmittedDirectories}
+     * @param sourceDirectories see {@link ImportOptions#sourceDirectories}
      */
     record Shard(
             Manifest manifest,
             Set<Long> sourceFileIds,
             Map<String, Set<Long>> earlierFileIds,
-            List<RowSample> rowSamples) {}
+            List<RowSample> rowSamples,
+            Map<String, Set<String>> omittedDirectories,
+            List<String> sourceDirectories) {}
 
     private final Holdings holdings;
     private final WorkerCalls workerCalls;
     private final ImportTarget target;
+    private final String directory;
     private final Shard merged;
 
     /** Blocks until each worker has stored its own files. Each of {@code expectedWorkerIds} must take part. */
@@ -64,6 +78,7 @@ final class ShardImport implements FileImport {
         this.holdings = holdings;
         this.workerCalls = workerCalls;
         this.target = target;
+        this.directory = directory;
         merged = workerCalls.repeatAfterWorkerLoss(target.drainedWorkerIds(), workers -> {
             WorkerCalls.requireWorkers(target.replicaCount(), workers.size());
             List<Shard> shards = importShards(workers, directory, target.options());
@@ -74,22 +89,46 @@ final class ShardImport implements FileImport {
                     shards.stream()
                             .flatMap(shard -> shard.sourceFileIds().stream())
                             .collect(Collectors.toSet()),
-                    shards.stream()
-                            .flatMap(shard -> shard.earlierFileIds().entrySet().stream())
-                            .collect(Collectors.groupingBy(
-                                    Map.Entry::getKey,
-                                    Collectors.flatMapping(ids -> ids.getValue().stream(), Collectors.toSet()))),
+                    mergeNamings(Lists.transform(shards, Shard::earlierFileIds)),
                     shards.stream()
                             .flatMap(shard -> shard.rowSamples().stream())
+                            .distinct()
+                            .toList(),
+                    mergeNamings(Lists.transform(shards, Shard::omittedDirectories)),
+                    shards.stream()
+                            .flatMap(shard -> shard.sourceDirectories().stream())
                             .distinct()
                             .toList());
         });
     }
 
+    /** Returns the union for each naming that all workers have. Any other one would cover only some of the files. */
+    private static <T> Map<String, Set<T>> mergeNamings(List<Map<String, Set<T>>> shards) {
+        Map<String, Set<T>> unions = shards.stream()
+                .flatMap(shard -> shard.entrySet().stream())
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey,
+                        HashMap::new,
+                        Collectors.flatMapping(naming -> naming.getValue().stream(), Collectors.toSet())));
+        shards.forEach(shard -> unions.keySet().retainAll(shard.keySet()));
+        return unions;
+    }
+
+    /** Handles {@link #COMPUTE_CHECKSUMS} on a worker. */
+    static Checksums computeChecksums(ChecksumRequest request, Path nodeDirectory) {
+        DirectoryImport source = request.source();
+        return new Checksums(
+                SourceTable.open(source.tableName(), nodeDirectory.resolve(source.directory()), source.options())
+                        .computeChecksums(request.columns()));
+    }
+
     /** Handles {@link #IMPORT_DIRECTORY} on a worker. */
     static Shard storeShard(DirectoryImport request, Path nodeDirectory, FileStore files) throws IOException {
-        SourceTable source =
-                SourceTable.open(request.tableName(), nodeDirectory.resolve(request.directory()), request.options());
+        Path path = Path.of(request.directory());
+        ImportOptions options = request.options().isAppend()
+                ? request.options().withSourcePath(PartitionPaths.expandLinks(nodeDirectory, path))
+                : request.options();
+        SourceTable source = SourceTable.open(request.tableName(), nodeDirectory.resolve(path), options);
         try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
             SourceTable converted = source.convert(staging).withDistinctIds();
             requireEntriesWithinLimit(converted, request.directory());
@@ -98,7 +137,9 @@ final class ShardImport implements FileImport {
                     converted.createManifest(Integer.MAX_VALUE),
                     source.getFileIds(),
                     source.getEarlierFileIds(),
-                    source.sampleRows());
+                    source.sampleRows(),
+                    source.getOmittedDirectories(),
+                    options.sourceDirectories());
             for (SourceFile file : converted.getFiles()) {
                 files.writeCopy(file.index(), file::writeContent);
                 Files.delete(file.path());
@@ -132,19 +173,35 @@ final class ShardImport implements FileImport {
     }
 
     @Override
-    public List<Set<Long>> listSourceFileIds() {
-        return Stream.concat(Stream.of(merged.sourceFileIds()), merged.earlierFileIds().values().stream())
-                .toList();
+    public List<FileNaming> listNamings() {
+        return FileNaming.listNamings(merged.sourceFileIds(), merged.earlierFileIds(), merged.omittedDirectories());
+    }
+
+    @Override
+    public List<String> listSourceDirectories() {
+        return merged.sourceDirectories();
+    }
+
+    @Override
+    public long sumRowHashes(List<Column> columns) {
+        ImportOptions options = ImportOptions.forNewTable(List.of())
+                .withKnownColumns(target.options().knownColumns());
+        ChecksumRequest request =
+                new ChecksumRequest(new DirectoryImport(target.tableName(), directory, options), columns);
+        return workerCalls
+                .repeatAfterWorkerLoss(
+                        target.drainedWorkerIds(),
+                        workers -> workerCalls.callWorkers(workers, COMPUTE_CHECKSUMS, _ -> request))
+                .stream()
+                .flatMap(response -> response.files().stream())
+                .distinct()
+                .mapToLong(SourceTable.FileChecksum::rowHashSum)
+                .sum();
     }
 
     @Override
     public List<RowSample> sampleRows() {
         return merged.rowSamples();
-    }
-
-    /** Returns the ids that the source files have under every link to them, also those that this import leaves out. */
-    Set<Long> listLinkFileIds() {
-        return merged.earlierFileIds().getOrDefault(SourceTable.DUPLICATE_LINKS_NAMING, Set.of());
     }
 
     /** Returns the converted files. In an append, the request id of each identifies its Parquet file. */

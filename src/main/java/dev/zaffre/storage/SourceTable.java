@@ -14,6 +14,7 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.FileImport.FileNaming;
 import dev.zaffre.storage.manifest.DurationUnits;
 import dev.zaffre.storage.manifest.DurationUnits.ColumnUnit;
 import dev.zaffre.storage.manifest.FileSample;
@@ -26,7 +27,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,24 +40,28 @@ import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of Parquet files that form one table, read outside any query. Thread-safe. */
 public final class SourceTable {
     /** The key of {@link #getEarlierFileIds} for the naming that includes every link to a file. */
-    static final String DUPLICATE_LINKS_NAMING = "duplicate links";
+    private static final String DUPLICATE_LINKS_NAMING = "duplicate links";
 
     /** A much larger file is stored as several, so that all cores convert it and several workers scan it. */
     private static final long SLICE_ROW_COUNT = 1 << 20;
 
     private static final int MAX_SAMPLED_SPLIT_COUNT = 16;
 
+    /** The sum of {@link RowSample#hashRows} over one file, which is independent of the order of its rows. */
+    record FileChecksum(long fileId, long rowHashSum) {}
+
     private record SourceSplit(SourceFile file, int indexInFile, int rowCount) {}
 
     private final String name;
     private final ImportOptions options;
     private final List<SourceFile> files;
-    private final Map<String, Set<Long>> earlierFileIds;
+    private final Map<String, FileNaming> earlierNamings;
     private final List<ColumnUnit> durationUnits;
     /** In table order; an unsupported column has no type. */
     private final Map<String, @Nullable Type> typesByName;
@@ -62,11 +69,11 @@ public final class SourceTable {
     private final List<SourceSplit> splits = new ArrayList<>();
 
     private SourceTable(
-            String name, ImportOptions options, List<SourceFile> files, Map<String, Set<Long>> earlierFileIds) {
+            String name, ImportOptions options, List<SourceFile> files, Map<String, FileNaming> earlierNamings) {
         this.name = name;
         this.options = options;
         this.files = files;
-        this.earlierFileIds = earlierFileIds;
+        this.earlierNamings = earlierNamings;
         durationUnits = DurationUnits.mergeUnits(Lists.transform(files, SourceFile::durationUnits));
         Map<String, Type> partitionTypes =
                 Partitions.inferTypes(Lists.transform(files, file -> file.file().name()), options.knownColumns());
@@ -106,8 +113,12 @@ public final class SourceTable {
                 .toList();
         Map<String, Map<Path, String>> earlierNames = new HashMap<>();
         for (List<String> outer : options.earlierOuterPartitions()) {
-            earlierNames.put(outer.toString(), nameFiles.apply(relativeNames, outer));
-            earlierNames.put(outer + " with duplicate links", nameFiles.apply(namesWithDuplicates, outer));
+            // The links of the workers may lead to different values of the same columns.
+            String key = Partitions.parseValues("/" + String.join("/", outer) + "/")
+                    .keySet()
+                    .toString();
+            earlierNames.put(key, nameFiles.apply(relativeNames, outer));
+            earlierNames.put(key + " with duplicate links", nameFiles.apply(namesWithDuplicates, outer));
         }
         if (options.isAppend()) {
             earlierNames.put(DUPLICATE_LINKS_NAMING, nameFiles.apply(namesWithDuplicates, options.outerPartitions()));
@@ -126,13 +137,27 @@ public final class SourceTable {
             earlierNames.put(prefix + " with hidden files", Maps.toMap(legacyPaths, nameFile::apply));
         }
         Map<Map<Path, String>, Set<Long>> fileIdsByNames = new HashMap<>(Map.of(names, getFileIds(files)));
+        Set<String> valueDirectories = files.stream()
+                .flatMap(file ->
+                        PartitionPaths.streamValueDirectories(file.file().name(), file.columnNames()))
+                .collect(Collectors.toSet());
         return new SourceTable(
                 name,
                 options,
                 files,
                 Map.copyOf(Maps.transformValues(
                         earlierNames,
-                        earlier -> fileIdsByNames.computeIfAbsent(earlier, SourceTable::computeFileIds))));
+                        earlier -> new FileNaming(
+                                fileIdsByNames.computeIfAbsent(earlier, SourceTable::computeFileIds),
+                                findOmittedDirectories(valueDirectories, earlier)))));
+    }
+
+    private static Set<String> findOmittedDirectories(Set<String> directories, Map<Path, String> namesByPath) {
+        Set<String> omitted = new HashSet<>(directories);
+        namesByPath.values().stream()
+                .flatMap(fileName -> PartitionPaths.streamValueDirectories(fileName, List.of()))
+                .forEach(omitted::remove);
+        return omitted;
     }
 
     private static Set<Long> computeFileIds(Map<Path, String> namesByPath) {
@@ -147,7 +172,7 @@ public final class SourceTable {
                 name,
                 options,
                 files.stream().flatMap(file -> file.slice(rowCount).stream()).toList(),
-                earlierFileIds);
+                earlierNamings);
     }
 
     /** Returns this table as segment files in {@code staging}, which are what a cluster stores. */
@@ -166,7 +191,7 @@ public final class SourceTable {
                     int duplicateCount = countsByFileId.merge(file.file().id(), 1, Integer::sum) - 1;
                     segmentFiles.add(file.withSalt(options.salt() + duplicateCount));
                 }
-                return new SourceTable(name, options, segmentFiles, earlierFileIds);
+                return new SourceTable(name, options, segmentFiles, earlierNamings);
             } catch (ExecutionException e) {
                 conversions.forEach(conversion -> conversion.cancel(false));
                 Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), IOException.class);
@@ -181,7 +206,7 @@ public final class SourceTable {
                 name,
                 options,
                 files.stream().map(file -> file.withSalt(file.sourceFileId())).toList(),
-                earlierFileIds);
+                earlierNamings);
     }
 
     /** Returns the columns of a supported type. */
@@ -219,9 +244,25 @@ public final class SourceTable {
         return files;
     }
 
-    /** Returns the file ids under each naming that an earlier attempt of this append may have used. All workers have the same keys. */
+    /** Returns the file ids under each naming that an earlier attempt of this append may have used. A naming has the same key on all workers. */
     Map<String, Set<Long>> getEarlierFileIds() {
-        return earlierFileIds;
+        return Map.copyOf(Maps.transformValues(earlierNamings, FileNaming::fileIds));
+    }
+
+    /** Returns the {@link FileNaming#omittedDirectories} for each key of {@link #getEarlierFileIds}. */
+    Map<String, Set<String>> getOmittedDirectories() {
+        return Map.copyOf(Maps.transformValues(earlierNamings, FileNaming::omittedDirectories));
+    }
+
+    List<FileChecksum> computeChecksums(List<Column> columns) {
+        return files.stream()
+                .map(file -> new FileChecksum(
+                        file.file().id(),
+                        IntStream.range(0, file.index().getSplitCount())
+                                .mapToObj(splitIndex -> RowSample.hashSplit(file, splitIndex, columns))
+                                .flatMapToLong(Arrays::stream)
+                                .sum()))
+                .toList();
     }
 
     /** Returns samples of evenly distributed splits if the table has appends of the release 72eaf68, and otherwise none. */

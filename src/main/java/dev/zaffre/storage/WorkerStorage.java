@@ -156,6 +156,8 @@ public final class WorkerStorage implements AutoCloseable {
             reconciler.reportFiles();
             return shard;
         });
+        handlers.register(
+                ShardImport.COMPUTE_CHECKSUMS, (_, request) -> ShardImport.computeChecksums(request, nodeDirectory));
         handlers.register(FileRewriter.REWRITE_FILES, (_, request) -> rewriter.rewriteFiles(request));
         handlers.register(RowSearch.FIND_ROWS, (_, request) -> RowSearch.scanFiles(request, reconciler.getFiles()));
         handlers.register(StorageMessages.SAMPLE_SPLITS, (_, request) -> sampleSplits(request));

@@ -68,7 +68,8 @@ class ImportValuesTest {
         Path source = Files.createDirectory(directory.resolve("recent"));
         Files.createSymbolicLink(source.resolve("monday"), Path.of("../day=3"));
         Files.createSymbolicLink(source.resolve("latest"), Path.of(latestTarget));
-        ImportOptions options = new ImportOptions(List.of(), List.of(), 1, true, List.of(), List.of(), List.of());
+        ImportOptions options =
+                new ImportOptions(List.of(), List.of(), 1, true, List.of(), List.of(), List.of(), List.of(), List.of());
         Path file = directory.resolve("day=3/hour=4/a.parquet");
 
         assertThat(SourceTable.open("t", source, options).getEarlierFileIds())

@@ -68,8 +68,14 @@ class LegacyAppendTest {
     }
 
     @Test
-    void aCorrectionThatKeepsSomeRowsIsApplied() {
-        assertThat(appendIds(301, true, PREDICATE, null)).isEqualTo(new RowCounts(4, 8, false));
+    void aCorrectionThatKeepsSomeRowsNeedsARequestId() {
+        assertThatThrownBy(() -> appendIds(301, true, PREDICATE, null)).hasMessageContaining("by an earlier release");
+        assertThat(appendIds(301, true, PREDICATE, "new")).isEqualTo(new RowCounts(4, 8, false));
+    }
+
+    @Test
+    void aCorrectionOfAllRowsIsApplied() {
+        assertThat(appendIds(350, true, PREDICATE, null)).isEqualTo(new RowCounts(4, 8, false));
     }
 
     @Test
@@ -80,25 +86,34 @@ class LegacyAppendTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRequestIdIsARepeatOnlyWithItsOwnRows(boolean isOnWorkers) {
-        var _ = deleteEvenIds();
+        writeIds(getSourceDirectory(400).resolve("b.parquet"), 410);
 
         assertThat(appendIds(400, isOnWorkers, null, REQUEST_ID).isRepeat()).isTrue();
-        for (int firstId : List.of(100, 500)) {
+        for (int firstId : List.of(100, 410, 500)) {
             assertThatThrownBy(() -> appendIds(firstId, isOnWorkers, null, REQUEST_ID))
                     .hasMessageContaining("it had other files");
         }
+        var _ = deleteEvenIds();
+        assertThatThrownBy(() -> appendIds(400, isOnWorkers, null, REQUEST_ID))
+                .hasMessageContainingAll("was already appended", "rows were deleted");
     }
 
     @Test
-    @ExpectedToFail("The table cannot tell a row that was deleted from one that the request never had")
     void aRequestIdWithSomeOfItsRowsAndNewOnesIsRefused() {
         assertThatThrownBy(() -> appendIds(402, true, null, REQUEST_ID)).hasMessageContaining("it had other files");
     }
 
     @Test
-    @ExpectedToFail("A repeat with rows that were deleted cannot be told from a correction that adds them")
     void aRepeatWithAPredicateIsRefusedAfterADelete() {
         var _ = deleteEvenIds();
+
+        assertThatThrownBy(() -> appendIds(300, true, PREDICATE, null)).hasMessageContaining("by an earlier release");
+    }
+
+    @Test
+    @ExpectedToFail("A repeat that has none of the remaining rows of its append cannot be told from a new append")
+    void aRepeatIsRefusedWhileOnlyTheRowsOfTheDrainedWorkerRemain() {
+        cluster.call(WRITER, TableAdministration.DELETE_ROWS, new Deletion("t", "id BETWEEN 300 AND 303"));
 
         assertThatThrownBy(() -> appendIds(300, true, PREDICATE, null)).hasMessageContaining("by an earlier release");
     }
@@ -108,11 +123,19 @@ class LegacyAppendTest {
         return ROW_COUNT - cluster.readTable("t").size();
     }
 
-    private RowCounts appendIds(int firstId, boolean isOnWorkers, String predicate, String requestId) {
-        Path directory = cluster.getNodeDirectory("worker-0").resolve("source-" + firstId);
+    private Path getSourceDirectory(int firstId) {
+        return cluster.getNodeDirectory("worker-0").resolve("source-" + firstId);
+    }
+
+    private static void writeIds(Path file, int firstId) {
         DuckDb.writeParquet(
-                directory.resolve("a.parquet"),
+                file,
                 "SELECT range AS id, 'name ' || range AS name FROM range(%d, %d)".formatted(firstId, firstId + 4));
+    }
+
+    private RowCounts appendIds(int firstId, boolean isOnWorkers, String predicate, String requestId) {
+        Path directory = getSourceDirectory(firstId);
+        writeIds(directory.resolve("a.parquet"), firstId);
         Source source = new Source(directory.toString(), isOnWorkers, 0);
         return cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", source, predicate, requestId));
     }

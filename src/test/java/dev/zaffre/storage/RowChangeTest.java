@@ -31,6 +31,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table {@code t} starts with the ids 0 to 299 in three files. */
 class RowChangeTest {
@@ -166,6 +169,73 @@ class RowChangeTest {
         assertThat(append(writeSource("attempt=1/day=6/batch", query), null, null)
                         .appendedRowCount())
                 .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"day=3, latest/batch, false", "day=3, latest/batch, true", "day=3/batch, latest, false"})
+    void aLinkToAnOuterPartitionHasTheValuesAndTheIdentityOfItsTarget(String target, String path, boolean isOnWorkers)
+            throws IOException {
+        append(writeSource("day=2", "SELECT 301 AS id"), null, null);
+        Source real = writeSource("day=3/batch", "SELECT 300 AS id");
+        Files.createSymbolicLink(root.resolve("latest"), Path.of(target));
+        Source linked = new Source(root.resolve(path).toString(), isOnWorkers, 0);
+        append(linked, null, null);
+        append(linked, null, "named");
+
+        for (Source source : List.of(linked, real)) {
+            assertThat(append(source, null, null)).isEqualTo(REPEAT);
+            assertThat(append(source, null, "named")).isEqualTo(REPEAT);
+        }
+        assertThat(delete("\"day\" = 3")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAppendThroughALinkIsRecognizedAfterItsTargetHasBecomeAPartition(boolean isOnWorkers) throws IOException {
+        Source real = writeSource("day=3/batch", "SELECT 300 AS id");
+        Path link = Files.createSymbolicLink(root.resolve("latest"), Path.of("day=3"));
+        Source linked = new Source(link.resolve("batch").toString(), isOnWorkers, 0);
+        append(linked, null, null);
+        append(writeSource("day=2", "SELECT 301 AS id"), null, null);
+
+        assertThat(append(real, null, null)).isEqualTo(REPEAT);
+        assertThat(append(linked, null, null)).isEqualTo(REPEAT);
+
+        writeSource("day=4/batch", "SELECT 300 AS id");
+        Files.delete(link);
+        Files.createSymbolicLink(link, Path.of("day=4"));
+        append(linked, null, null);
+        assertThat(delete("\"day\" = 4")).isEqualTo(1);
+    }
+
+    @Test
+    void eachWorkerFollowsItsOwnLinkToAnOuterPartition() throws IOException {
+        append(writeSource("shard=9", "SELECT 309 AS id"), null, null);
+        for (int index = 0; index < 3; index++) {
+            writeSource("worker-%d/shard=%d/batch".formatted(index, index), selectIds(300 + index, 301 + index));
+            Files.createSymbolicLink(root.resolve("worker-" + index + "/latest"), Path.of("shard=" + index));
+        }
+
+        append(new Source("latest/batch", true, 0), null, null);
+
+        assertThat(delete("shard = id - 300")).isEqualTo(4);
+    }
+
+    @Test
+    void anAppendWithoutItsOuterPartitionValuesIsNotStoredAgainAfterADrain() {
+        for (int index = 0; index < 3; index++) {
+            writeSource("worker-" + index + "/day=3/batch", selectIds(300 + index, 301 + index));
+        }
+        Source source = new Source("day=3/batch", true, 0);
+        append(source, null, null);
+        append(source, null, "named");
+        append(writeSource("day=2", "SELECT 309 AS id"), null, null);
+
+        cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerAdministration.WorkerChange("worker-2"));
+        cluster.stopNode("worker-2");
+
+        assertThatThrownBy(() -> append(source, null, null)).hasMessageContaining("already appended");
+        assertThat(append(source, null, "named")).isEqualTo(REPEAT);
     }
 
     @Test

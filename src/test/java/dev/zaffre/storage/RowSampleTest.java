@@ -2,12 +2,12 @@ package dev.zaffre.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.zaffre.columnar.Column;
 import dev.zaffre.testing.DuckDb;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowSampleTest {
@@ -23,16 +23,32 @@ class RowSampleTest {
     }
 
     @Test
-    void timestampsThatAnEarlierReleaseMayHaveStoredDifferentlyAreNotCompared(@TempDir Path directory) {
+    void aNullTimestampDoesNotHideTheOtherValuesOfItsColumn(@TempDir Path directory) {
+        RowSample stored = sampleTimestamps(directory.resolve("a.parquet"), "'2020-01-01', NULL");
+        RowSample appended = sampleTimestamps(directory.resolve("b.parquet"), "NULL, '2020-01-02'");
+
+        assertThat(appended.rowHashes()).hasSize(2).doesNotContainAnyElementsOf(stored.rowHashes());
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {"NULL, -9223372036854776", "'-infinity', -9223372036854776", "'infinity', 9223372036854775"})
+    void aSentinelTimestampMatchesTheValueThatAnEarlierReleaseStored(
+            String sentinel, long storedMicros, @TempDir Path directory) {
+        RowSample source = sampleTimestamps(directory.resolve("a.parquet"), sentinel);
+        RowSample stored = sampleTimestamps(directory.resolve("b.parquet"), "make_timestamp(" + storedMicros + ")");
+
+        assertThat(source.rowHashes()).isEqualTo(stored.rowHashes());
+        assertThat(source.statistics()).containsOnlyKeys("id");
+    }
+
+    private static RowSample sampleTimestamps(Path file, String expressions) {
         DuckDb.writeParquet(
-                directory.resolve("a.parquet"),
-                "SELECT 1 AS id, '2020-01-01'::timestamp_ns AS finite, 'infinity'::timestamp_ns AS infinite,"
-                        + " NULL::timestamp_ns AS missing");
-        SourceTable table = SourceTable.open(directory);
-
-        RowSample sample = RowSample.readSplit(table.getFiles().getFirst(), 0, table.getColumns());
-
-        assertThat(sample.hashedColumns()).extracting(Column::name).containsExactly("id", "finite");
-        assertThat(sample.statistics()).containsOnlyKeys("id", "finite");
+                file,
+                "SELECT generate_subscripts(times, 1) AS id, unnest(times) AS seen_at FROM (SELECT [%s]::timestamp[] AS times)"
+                        .formatted(expressions));
+        SourceTable table = SourceTable.open("t", file);
+        return RowSample.readSplit(table.getFiles().getFirst(), 0, table.getColumns());
     }
 }

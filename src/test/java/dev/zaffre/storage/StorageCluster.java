@@ -157,6 +157,8 @@ final class StorageCluster implements AutoCloseable {
                                             .createManifest(0),
                                     Set.of(),
                                     Map.of(),
+                                    List.of(),
+                                    Map.of(),
                                     List.of()));
         }
         return joinWithoutFiles(transport, Long.MAX_VALUE);

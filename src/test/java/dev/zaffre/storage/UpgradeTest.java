@@ -34,7 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UpgradeTest {
     private static final String FIXTURE =
@@ -124,7 +123,7 @@ class UpgradeTest {
 
     /** The previous release appended each source, of which only the last has the column day. */
     @ParameterizedTest
-    @CsvSource({"day=1, false, ", "day=2, true, ", "day=3, false, named", "day=4, false, "})
+    @CsvSource({"day=3, false, named", "day=3, true, named", "day=4, false, ", "day=4, true, "})
     void anAppendOfThePreviousReleaseIsRecognized(
             String directory, boolean isOnWorkers, String requestId, @TempDir Path root) throws IOException {
         Path fixture = Path.of("src/test/resources/appends-format-4").toAbsolutePath();
@@ -136,19 +135,26 @@ class UpgradeTest {
         }
     }
 
-    @Test
-    @ExpectedToFail("The previous release did not record a partition directory that named no column")
-    void identicalFilesOfAnotherPartitionAreNoRepeatOfThePreviousRelease(@TempDir Path root) throws IOException {
-        Path original = Path.of("src/test/resources/appends-format-4/day=1").toAbsolutePath();
+    /** The previous release did not record a directory that named no column, so its repeat and a copy are indistinguishable. */
+    @ParameterizedTest
+    @CsvSource({"day=1, false", "day=2, true"})
+    void filesThatWereAppendedWithoutTheirPartitionValuesNeedARequestId(
+            String directory, boolean isOnWorkers, @TempDir Path root) throws IOException {
+        Path original =
+                Path.of("src/test/resources/appends-format-4", directory).toAbsolutePath();
         Path copy = Files.createDirectory(root.resolve("day=9"));
         Files.copy(original.resolve("a.parquet"), copy.resolve("a.parquet"));
-        Append request = new Append("t", new Source(copy.toString(), false, 0), null, null);
+        Source source = new Source(copy.toString(), isOnWorkers, 0);
         try (StorageCluster cluster = new StorageCluster(root)) {
-            var _ = repeatAppend(cluster, original, false, null);
+            assertThat(catchThrowable(() -> repeatAppend(cluster, original, isOnWorkers, null)))
+                    .hasMessageContainingAll("already appended", "without the values of [" + directory + "]");
+            assertThat(catchThrowable(() ->
+                            cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", source, null, null))))
+                    .hasMessageContaining("without the values of [day=9]");
+            assertThat(cluster.readTable("t")).hasSize(5);
 
-            assertThat(cluster.call(WRITER, TableAdministration.APPEND_ROWS, request)
-                            .isRepeat())
-                    .isFalse();
+            cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", source, null, "new"));
+            assertThat(cluster.readTable("t")).hasSize(6);
         }
     }
 
