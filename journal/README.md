@@ -138,6 +138,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Arrays that drivers inline were refused](inlined-arrays.md)
 - [Identical files of another partition were skipped as a repeat](identical-files-of-another-partition-skipped.md)
 - [The row sample missed appends of an earlier release](row-sample-missed-earlier-append.md)
+- [An append through a link to an outer partition lost its value, and was stored twice](link-to-outer-partition-stored-twice.md)
+- [One NULL timestamp made a new append look like a repeat](null-timestamp-refused-new-append.md)
+- [Ambiguous repeats of earlier releases were skipped or applied](ambiguous-repeats-of-earlier-releases.md)
 - [Two drains beside appends left too few workers](concurrent-drains-left-too-few-workers.md)
 - [asyncpg could not compute with EXTRACT and a parameter](extract-parameter-described-as-bigint.md)
 - [Blocked queries delayed table changes](blocked-queries-delayed-changes.md)
