@@ -107,14 +107,22 @@ record Branch(VoterGroup group, CatalogVersion lastVersion, long committedGenera
                 .findFirst();
     }
 
-    /** Before the recorded ancestors, only the ids give an order. An era on a mere disk does not outrank a quorum. */
+    /**
+     * Before the recorded ancestors, only the ids and generations give an order. An era on a mere disk does not outrank a
+     * quorum, and the release that recorded no ancestors cannot have continued a group that has some.
+     */
     private boolean followsUnrecordedGroup(Branch other) {
-        GroupId oldest = group.ancestors().isEmpty()
-                ? group.id()
-                : group.ancestors().getFirst().id();
+        if (!other.group.ancestors().isEmpty() && group.ancestors().size() < VoterGroup.MAX_ANCESTOR_COUNT) {
+            return false;
+        }
+        Ancestor oldest = (group.ancestors().isEmpty() ? group.listLineage(lastVersion) : group.ancestors()).getFirst();
+        GroupId id = oldest.id();
         GroupId otherId = other.group.id();
-        return oldest.era() == otherId.era()
-                ? oldest.historyId() == otherId.historyId() && oldest.epoch() > otherId.epoch()
-                : oldest.era() > otherId.era() && (other.isUnproven || !isUnproven);
+        return id.era() == otherId.era()
+                ? id.historyId() == otherId.historyId()
+                        && id.epoch() > otherId.epoch()
+                        && oldest.generation()
+                                >= (isUnproven ? other.lastVersion.generation() : other.committedGeneration)
+                : id.era() > otherId.era() && (other.isUnproven || !isUnproven);
     }
 }

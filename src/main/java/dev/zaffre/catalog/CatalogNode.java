@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,8 @@ public final class CatalogNode {
 
     /** The groups that this process has left. It has forgotten its votes in them, so it never returns. */
     private final Set<Long> formerFingerprints = new HashSet<>();
+
+    private final Set<String> undoneUpgradeNodeIds = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable VoterGroup group;
 
@@ -112,6 +115,11 @@ public final class CatalogNode {
         ids.addAll(committedState.leases().keySet());
         ids.remove(self.id());
         return ids;
+    }
+
+    /** Returns whether this node has kept its catalog of an earlier format instead of adopting the group of {@code nodeId}. */
+    public boolean isFromUndoneUpgrade(String nodeId) {
+        return undoneUpgradeNodeIds.contains(nodeId);
     }
 
     public boolean isResponsive(String nodeId) {
@@ -276,7 +284,7 @@ public final class CatalogNode {
                 sendMessage(
                         sender.id(), GroupUpdate.of(createBranch(current), !(envelope.body() instanceof GroupUpdate)));
             }
-        } else if (senderGroupId != null && mayAdopt(senderGroupId)) {
+        } else if (senderGroupId != null && mayAdopt(senderGroupId) && !(envelope.body() instanceof GroupUpdate)) {
             sendMessage(sender.id(), new Heartbeat());
         }
     }
@@ -303,7 +311,7 @@ public final class CatalogNode {
         VoterGroup next = other.group();
         List<String> recipientIds = next.listVoterIds().contains(self.id()) ? next.listVoterIds() : List.of();
         if (!isOfOwnCluster(next.id())) {
-            if (mayAdopt(next.id())) {
+            if (mayAdopt(next.id()) && !keepsEarlierFormat(sender, other)) {
                 adoptBranch(other, recipientIds);
             }
             return;
@@ -321,6 +329,18 @@ public final class CatalogNode {
         } else {
             branches.recordDivergedNode(self, own, sender, other);
         }
+    }
+
+    /** Records a {@code sender} that may remain from an undone upgrade. A majority of its group's voters shows that it does not. */
+    private boolean keepsEarlierFormat(Member sender, Branch other) {
+        VoterGroup next = other.group();
+        if (!other.isUnproven() || next.voters().contains(self) || !environment.isUndoneUpgrade(sender, next)) {
+            return false;
+        }
+        undoneUpgradeNodeIds.add(sender.id());
+        return next.intersectsEveryQuorum(next.listVoterIds().stream()
+                .filter(id -> !isFromUndoneUpgrade(id))
+                .count());
     }
 
     private Branch createBranch(VoterGroup current) {

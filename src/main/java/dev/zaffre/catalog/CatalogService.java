@@ -39,6 +39,9 @@ public final class CatalogService implements AutoCloseable {
 
         /** See {@link Environment#retainFiles}. */
         void retainFiles() throws IOException;
+
+        /** See {@link Environment#isUndoneUpgrade}. */
+        boolean isUndoneUpgrade(Member sender, VoterGroup group);
     }
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
@@ -140,6 +143,11 @@ public final class CatalogService implements AutoCloseable {
         @Override
         public void retainFiles() throws IOException {
             file.retainFiles();
+        }
+
+        @Override
+        public boolean isUndoneUpgrade(Member sender, VoterGroup group) {
+            return file.isUndoneUpgrade(sender, group);
         }
 
         private static void runTask(Runnable task) {

@@ -33,4 +33,7 @@ interface Environment extends Executor {
 
     /** Durably protects the node's files from deletion by a catalog that does not know them. */
     void retainFiles() throws IOException;
+
+    /** Returns whether the node's catalog has an earlier format, and {@code group} may remain from an upgrade that was undone. */
+    boolean isUndoneUpgrade(Member sender, VoterGroup group);
 }

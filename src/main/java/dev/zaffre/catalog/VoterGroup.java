@@ -1,27 +1,31 @@
 package dev.zaffre.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.zaffre.columnar.Hashing;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One Raft group. Its voters are fixed: a change of the voters is its final log entry, and the state at that entry is the
  * {@code initialState} of its successor.
  *
  * @param ancestors the latest groups that led to this one, oldest first
+ * @param format3Generation the generation of the catalog of stored format 3 that this history continues, if that is known
  */
 public record VoterGroup(
         GroupId id,
         List<Member> voters,
         LogState initialState,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Ancestor> ancestors) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Ancestor> ancestors,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long format3Generation) {
     /** Keeps the generations of a new era above those of the commits that it may lack. */
     private static final long GENERATION_GAP = 1_000_000_000;
 
-    private static final int MAX_ANCESTOR_COUNT = 200;
+    static final int MAX_ANCESTOR_COUNT = 200;
 
     /** A group, and the last of its versions that a history includes. */
     record Ancestor(GroupId id, long fingerprint, long generation, long valueHash) {}
@@ -32,7 +36,12 @@ public record VoterGroup(
                 new GroupId(clusterId, Long.signum(version.generation()), historyId, 0),
                 voters,
                 LogState.of(version),
-                List.of());
+                List.of(),
+                null);
+    }
+
+    public VoterGroup withFormat3Generation(long generation) {
+        return new VoterGroup(id, voters, initialState, ancestors, generation);
     }
 
     /** Returns a group without leases, which no quorum has chosen, in which {@code value} follows {@code lastVersion}. */
@@ -46,7 +55,8 @@ public record VoterGroup(
                 new GroupId(id.clusterId(), id.era() + 1, historyId, 0),
                 nextVoters,
                 lastState.withVersion(version).withNextVoters(List.of()).withProvisional(false),
-                listLineage(lastState.version()));
+                listLineage(lastState.version()),
+                format3Generation);
     }
 
     VoterGroup createSuccessor(LogState finalState) {
@@ -57,7 +67,8 @@ public record VoterGroup(
                 new GroupId(id.clusterId(), era, id.historyId(), id.epoch() + 1),
                 finalState.nextVoters(),
                 finalState.withNextVoters(List.of()),
-                listLineage(finalState.version()));
+                listLineage(finalState.version()),
+                format3Generation);
     }
 
     /** Copies of a cluster continue with equal ids, but with other processes, so their fingerprints differ. */

@@ -120,7 +120,10 @@ final class ClusterFounder {
                 .filter(call -> !call.isCompletedExceptionally())
                 .map(CompletableFuture::resultNow)
                 .toList();
-        if (nodes.stream().anyMatch(node -> node.clusterId() != null && node.format3Catalog() == null)) {
+        if (nodes.stream()
+                .anyMatch(node -> node.clusterId() != null
+                        && node.format3Catalog() == null
+                        && !catalog.getNode().isFromUndoneUpgrade(node.nodeId()))) {
             return;
         }
         Optional<Format3Catalog> newest = nodes.stream()
@@ -202,7 +205,8 @@ final class ClusterFounder {
         }
         CatalogVersion version = new CatalogVersion(1, CatalogRoot.of(state).encode());
         long historyId = ThreadLocalRandom.current().nextLong();
-        VoterGroup first = VoterGroup.createFirst(legacy.clusterId(), historyId, voters, version);
+        VoterGroup first = VoterGroup.createFirst(legacy.clusterId(), historyId, voters, version)
+                .withFormat3Generation(legacy.generation());
         // The first era stands for the complete history of format 3; see CatalogFile.writeGroup.
         client.foundCluster(isForced ? first.createNextEra(historyId, voters, version, version.value()) : first)
                 .join();

@@ -61,6 +61,10 @@ final class OfflineCatalog {
                 CatalogFile.requireSameCluster(first.getValue(), first.getKey(), directory, clusterId);
             }
         }
+        // These remain from an undone upgrade. On a minority of the disks, a later generation may be unconfirmed.
+        if (format3Catalogs.size() > groups.size()) {
+            groups.values().removeIf(stored -> selectNewestFormat3Catalog().hasChangedSince(stored.group()));
+        }
     }
 
     /** Throws if a majority of the voters has no log here, because that majority may have confirmed a change. */
@@ -101,7 +105,7 @@ final class OfflineCatalog {
         if (format3Catalogs.isEmpty()) {
             return CatalogState.EMPTY;
         }
-        Format3Catalog newest = Collections.max(format3Catalogs, Comparator.comparingLong(Format3Catalog::generation));
+        Format3Catalog newest = selectNewestFormat3Catalog();
         newest.joinStripes(blobs, directoriesByNode.values().iterator().next()::writeBlob);
         return newest.toState();
     }
@@ -168,10 +172,13 @@ final class OfflineCatalog {
         List<Member> voters = VoterSelector.selectVoters(directoriesByNode.keySet());
         long randomId = ThreadLocalRandom.current().nextLong();
         if (groups.isEmpty()) {
-            long clusterId = format3Catalogs.isEmpty()
-                    ? randomId
-                    : format3Catalogs.getFirst().clusterId();
-            return VoterGroup.createFirst(clusterId, randomId, voters, new CatalogVersion(1, root.encode()));
+            CatalogVersion version = new CatalogVersion(1, root.encode());
+            if (format3Catalogs.isEmpty()) {
+                return VoterGroup.createFirst(randomId, randomId, voters, version);
+            }
+            Format3Catalog legacy = selectNewestFormat3Catalog();
+            return VoterGroup.createFirst(legacy.clusterId(), randomId, voters, version)
+                    .withFormat3Generation(legacy.generation());
         }
         StoredGroup newest = StoredBranches.selectNewest(groups);
         VoterGroup previous = newest.group();
@@ -182,6 +189,10 @@ final class OfflineCatalog {
         // Branches are compared by the text of their values, and equal roots can have different texts.
         return previous.createNextEra(
                 historyId, voters, last, CatalogRoot.decode(last).equals(root) ? last.value() : root.encode());
+    }
+
+    private Format3Catalog selectNewestFormat3Catalog() {
+        return Collections.max(format3Catalogs, Comparator.comparingLong(Format3Catalog::generation));
     }
 
     private long countLogs(VoterGroup group) {

@@ -279,6 +279,11 @@ final class SimulatedCluster {
         }
 
         @Override
+        public boolean isUndoneUpgrade(Member sender, VoterGroup group) {
+            return false;
+        }
+
+        @Override
         public void retainFiles() {
             machine.hasRetainedFiles = true;
         }

@@ -1,7 +1,9 @@
 package dev.zaffre.storage.manifest;
 
 import dev.zaffre.catalog.CatalogService;
+import dev.zaffre.catalog.Member;
 import dev.zaffre.catalog.StoredGroup;
+import dev.zaffre.catalog.VoterGroup;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
@@ -69,6 +71,14 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
     @Override
     public void retainFiles() throws IOException {
         recordHistory(ThreadLocalRandom.current().nextLong());
+    }
+
+    @Override
+    public boolean isUndoneUpgrade(Member sender, VoterGroup group) {
+        Format3Catalog catalog = readFormat3Catalog();
+        return catalog != null
+                && (catalog.hasChangedSince(group)
+                        || !(sender.isCoordinator() || catalog.workerIds().contains(sender.id())));
     }
 
     /** Renames the file of a stopped node, if it has one, so that the node adopts the catalog of the cluster that it joins. */

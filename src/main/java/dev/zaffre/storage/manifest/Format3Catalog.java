@@ -1,6 +1,7 @@
 package dev.zaffre.storage.manifest;
 
 import com.google.common.collect.Maps;
+import dev.zaffre.catalog.VoterGroup;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -30,6 +31,12 @@ public record Format3Catalog(
 
     /** See {@link CatalogState.Import}. */
     public record Import(String sourceFingerprint, String manifestId) {}
+
+    /** Returns whether {@code group} is known to continue an earlier generation of this catalog. */
+    public boolean hasChangedSince(VoterGroup group) {
+        Long migratedGeneration = group.format3Generation();
+        return migratedGeneration != null && migratedGeneration < generation;
+    }
 
     public Set<String> listStripeIds() {
         return stripeIds.values().stream().flatMap(List::stream).collect(Collectors.toSet());
