@@ -2,6 +2,8 @@ package dev.zaffre.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
@@ -81,7 +83,10 @@ class LargeJoinTest {
     private static void assertSameRows(String sql) throws IOException, SQLException {
         QueryResult expected = oracle.runQuery(sql);
         assertThat(expected.rows()).isNotEmpty();
-        assertThat(expected.findDifference(QueryResult.fetch(client, sql), _ -> false))
+        Query query = client.submit(QueryRequest.of(sql));
+        // On a busy machine, these joins outlast the longest wait of one fetch.
+        QueryRows.waitUntilSpooled(query);
+        assertThat(expected.findDifference(QueryResult.fetchAndClose(query), _ -> false))
                 .isEmpty();
         Polling.waitUntil("all query memory is released", () -> cluster.sumMetric("zaffre_query_memory_bytes") == 0);
     }

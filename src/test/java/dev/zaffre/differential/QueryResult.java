@@ -32,7 +32,11 @@ record QueryResult(List<String> types, List<List<Object>> rows) {
 
     /** Runs a query through the HTTP API. */
     static QueryResult fetch(ZaffreClient client, String sql) throws IOException {
-        try (Query query = client.submit(QueryRequest.of(sql))) {
+        return fetchAndClose(client.submit(QueryRequest.of(sql)));
+    }
+
+    static QueryResult fetchAndClose(Query query) throws IOException {
+        try (query) {
             List<String> types =
                     query.getColumns().stream().map(ResultColumn::type).toList();
             List<List<Object>> rows = new ArrayList<>();
