@@ -4,6 +4,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.zaffre.columnar.Hashing;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import java.lang.foreign.MemorySegment;
 
 /** A hash table with linear probing. A slot has a fingerprint and its count plus 1, or is all zeros. Not thread-safe. */
@@ -62,10 +64,17 @@ final class FingerprintMultiset {
 
     private long findSlot(long fingerprint) {
         long offset = Math.unsignedMultiplyHigh(fingerprint, slotCount) * SLOT_SIZE;
-        while (getCount(offset) >= 0 && slots.get(JAVA_LONG_UNALIGNED, offset) != fingerprint) {
+        for (long probeCount = 0; probeCount < slotCount; probeCount++) {
+            if (getCount(offset) < 0 || slots.get(JAVA_LONG_UNALIGNED, offset) == fingerprint) {
+                return offset;
+            }
             offset = offset + SLOT_SIZE == slots.byteSize() ? 0 : offset + SLOT_SIZE;
         }
-        return offset;
+        // computeSize leaves an empty slot in an intact table.
+        throw new FinalFailure(
+                ErrorCode.DATA_CORRUPT,
+                "The coordinator's file of row fingerprints is damaged: none of its %d slots is empty. Submit the query again."
+                        .formatted(slotCount));
     }
 
     /** Returns -1 for an empty slot. */

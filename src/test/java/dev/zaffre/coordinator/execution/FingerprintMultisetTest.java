@@ -1,0 +1,37 @@
+package dev.zaffre.coordinator.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.FinalFailure;
+import java.lang.foreign.MemorySegment;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FingerprintMultisetTest {
+    @Test
+    void aTableWithAllItsFingerprintsHasAnEmptySlot() {
+        for (int count = 0; count < 20; count++) {
+            FingerprintMultiset multiset = new FingerprintMultiset(allocateSlots(count));
+            LongStream.range(0, count).forEach(multiset::addFingerprint);
+
+            assertThat(LongStream.rangeClosed(0, count).filter(multiset::removeFingerprint))
+                    .hasSize(count);
+        }
+    }
+
+    @Test
+    void aDamagedTableWithoutAnEmptySlotFailsTheSearch() {
+        MemorySegment slots = allocateSlots(100);
+        FingerprintMultiset multiset = new FingerprintMultiset(slots);
+        slots.fill((byte) 'x');
+
+        assertThatThrownBy(() -> multiset.removeFingerprint(1)).isInstanceOf(FinalFailure.class);
+    }
+
+    private static MemorySegment allocateSlots(int fingerprintCount) {
+        return MemorySegment.ofArray(new byte[(int) FingerprintMultiset.computeSize(fingerprintCount)]);
+    }
+}
