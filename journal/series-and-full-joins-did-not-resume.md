@@ -9,6 +9,6 @@
 constants has a seed. Of 900,000 rows with `random()`, a client got 110,000 before a restart of the workers failed the query, and now gets all.
 
 **Still open: full joins.** The unmatched rows come from the image, in a fragment without splits. A seed or a pinned limit would rely on the order of an image that
-may have been rebuilt, and a wrong proof gives silent duplicates under a limit. A sort below the limit would compute the whole join. Neither was implemented.
+may have been rebuilt, and a wrong proof gives silent duplicates under a limit. A sort below the limit would compute the whole join. A [later fix](nested-limits-and-outer-joins-did-not-resume.md) covers most of them.
 
-**Tests.** `ResultSequencesTest.aLimitOrRandomValuesOverASeriesResume`. The same class has the two expected failures.
+**Tests.** `ResultSequencesTest.aLimitOrRandomValuesOverASeriesResume`.

@@ -123,7 +123,16 @@ class RecoveryTest {
         String productJoin = " JOIN (SELECT max(sku) AS sku FROM product) p ON hash <> sku";
         String window =
                 "SELECT *, row_number() OVER (PARTITION BY sale_id % 50 ORDER BY sale_id) FROM (" + sales + ") s";
+        String outerJoin = """
+                SELECT j, sale_id, md5(CAST(coalesce(i, j) AS VARCHAR)) AS hash
+                FROM generate_series(500000, 700000) g(i) LEFT JOIN sales ON sale_id = i
+                FULL JOIN generate_series(690000, 850000) h(j) ON j = i""";
         return Stream.of(
+                Arguments.of("SELECT * FROM (" + outerJoin + " LIMIT 300000 OFFSET 7) s ORDER BY sale_id", outerJoin),
+                Arguments.of(
+                        "SELECT * FROM (SELECT * FROM (" + sales
+                                + " LIMIT 400000 OFFSET 7) a LIMIT 350000 OFFSET 99999) b ORDER BY hash",
+                        sales),
                 Arguments.of(window, null),
                 Arguments.of(sales + " ORDER BY store_id LIMIT 400000 OFFSET 5", sales),
                 Arguments.of(window + " LIMIT 400000", window),

@@ -12,10 +12,15 @@ import dev.zaffre.memory.Buffer;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Counts the rows that one attempt of a scan emits for each split. */
+/** Counts the rows that one attempt emits for each split, or for {@link Batch#NO_SOURCE} if it is no scan. */
 final class CountingTarget implements ResultTarget {
     private final DiscardingTarget discardingTarget = new DiscardingTarget();
     private final Map<Integer, Long> rowCountsBySplitId = new HashMap<>();
+    private final boolean isScan;
+
+    CountingTarget(boolean isScan) {
+        this.isScan = isScan;
+    }
 
     long getRowCount(int splitId) {
         return rowCountsBySplitId.getOrDefault(splitId, 0L);
@@ -27,7 +32,11 @@ final class CountingTarget implements ResultTarget {
             @Override
             public void write(Buffer frame, FrameTag tag) {
                 int splitId = ResultSources.getSplitId(tag.sourceId());
-                checkState(splitId != Batch.NO_SOURCE, "A frame of %s rows has no split id", tag.rowCount());
+                checkState(
+                        isScan == (splitId != Batch.NO_SOURCE),
+                        "A frame of %s rows has the split id %s",
+                        tag.rowCount(),
+                        splitId);
                 rowCountsBySplitId.merge(splitId, (long) tag.rowCount(), Long::sum);
             }
         };

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import com.google.common.math.LongMath;
 import dev.zaffre.exchange.ResultSources;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.ImageSpec;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An unordered limit is pinned if it takes its rows in table order, so that the steps above it get the same rows in every
  * attempt. Each of its scans has {@link #FRAGMENTS_PER_SCAN} fragments: one for whole splits, and one for each split that the
- * limit cuts. The latter emit no row until a {@link SplitSelector} has divided the splits.
+ * limit cuts. The latter emit no row until a {@link SplitSelector} has divided the splits. The unmatched rows of a right or full
+ * join follow the last split.
  */
 final class PinnedLimits {
     static final int FRAGMENTS_PER_SCAN = 3;
@@ -34,7 +36,37 @@ final class PinnedLimits {
         if (!sequences.mayFailToResume() || (!isLarge && hasSortOrAggregation(plan))) {
             return plan;
         }
-        return pinLimits(plan, isLarge ? 0 : MIN_ROW_COUNT, sequences::isLimitOfGroup);
+        QueryPlan pinnedPlan = pinLimits(plan, isLarge ? 0 : MIN_ROW_COUNT, sequences::isLimitOfGroup);
+        return new ResultSequences(pinnedPlan).hasRepeatableValues() ? pinnedPlan : mergeLimits(pinnedPlan);
+    }
+
+    /** Merges into each pinned limit the limits that follow it, because its rows reach those in any order. */
+    private static QueryPlan mergeLimits(QueryPlan plan) {
+        return plan.withParts(
+                plan.images().stream()
+                        .map(image -> image.mapPlan(PinnedLimits::mergeLimits))
+                        .toList(),
+                plan.fragments().stream()
+                        .map(fragment -> mergeLimits(plan, fragment))
+                        .toList());
+    }
+
+    private static Fragment mergeLimits(QueryPlan plan, Fragment fragment) {
+        PlanNode.Limit inner = findFirstLimit(fragment);
+        PlanNode nextStep = fragment.listSteps().stream()
+                .skip(2)
+                .filter(step -> !(step instanceof PlanNode.Project project && project.filter() == null))
+                .findFirst()
+                .orElse(null);
+        if (inner == null || !isPinned(plan, inner) || !(nextStep instanceof PlanNode.Limit outer)) {
+            return fragment;
+        }
+        PlanNode merged = new PlanNode.Limit(
+                inner.input(),
+                LongMath.saturatedAdd(inner.offset(), outer.offset()),
+                Math.clamp(inner.limit() - outer.offset(), 0, outer.limit()));
+        PlanNode projections = PlanChains.replaceStep(outer.input(), inner, merged);
+        return mergeLimits(plan, fragment.withRoot(PlanChains.replaceStep(fragment.root(), outer, projections)));
     }
 
     private static QueryPlan pinLimits(QueryPlan plan, long minLimit, BiPredicate<Fragment, PlanNode.Limit> isExempt) {
@@ -44,8 +76,9 @@ final class PinnedLimits {
             if (limit != null
                     && limit.limit() > minLimit
                     && !isExempt.test(consumer, limit)
-                    && listProducers(plan, limit).stream().allMatch(PinnedLimits::hasRepeatableSplits)) {
-                listProducers(plan, limit).forEach(producer -> scanIds.add(producer.id()));
+                    && hasRepeatableReaderCounts(plan, limit)
+                    && listScans(plan, limit).stream().allMatch(PinnedLimits::hasRepeatableSplits)) {
+                listScans(plan, limit).forEach(producer -> scanIds.add(producer.id()));
             }
         }
         List<ImageSpec> images = plan.images().stream()
@@ -74,6 +107,18 @@ final class PinnedLimits {
                 : List.of();
     }
 
+    /** Returns the producers of {@code limit} apart from those that read an image. */
+    static List<Fragment> listScans(QueryPlan plan, PlanNode.Limit limit) {
+        return listProducers(plan, limit).stream()
+                .filter(producer -> !readsImageRows(producer))
+                .toList();
+    }
+
+    static boolean readsImageRows(Fragment fragment) {
+        return fragment.placement() == Fragment.Placement.SINGLE
+                && fragment.listSteps().stream().anyMatch(PlanNode.ImageRows.class::isInstance);
+    }
+
     /** Returns the steps of {@code producer} without the limit of each of its tasks. */
     static PlanNode removeTaskLimit(Fragment producer) {
         return producer.root() instanceof PlanNode.Limit limit ? limit.input() : producer.root();
@@ -83,6 +128,14 @@ final class PinnedLimits {
         return plan.fragments().stream()
                 .flatMap(fragment -> fragment.listSteps().stream())
                 .anyMatch(step -> step instanceof PlanNode.Sort || step instanceof PlanNode.Aggregate);
+    }
+
+    /** A separate attempt counts the rows of each producer that reads an image, apart from the last. */
+    private static boolean hasRepeatableReaderCounts(QueryPlan plan, PlanNode.Limit limit) {
+        return listProducers(plan, limit).reversed().stream()
+                .filter(PinnedLimits::readsImageRows)
+                .skip(1)
+                .allMatch(reader -> new RepeatableValues(plan).isRepeatable(reader.root(), Long.MAX_VALUE));
     }
 
     private static boolean hasRepeatableSplits(Fragment producer) {

@@ -1,7 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.plan.Fragment;
-import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.PlanChains;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
@@ -9,7 +8,7 @@ import dev.zaffre.sql.logical.Types;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Gives each {@code random()} over a scan or a series a seed from {@code generator}, so that every attempt draws the same values. */
+/** Gives each {@code random()} over a scan, a series or an image a seed from {@code generator}, so that every attempt draws the same values. */
 record RandomSeeds(RandomGenerator generator) {
     QueryPlan addSeeds(QueryPlan plan) {
         List<Fragment> fragments = plan.fragments().stream()
@@ -34,6 +33,10 @@ record RandomSeeds(RandomGenerator generator) {
     }
 
     private static boolean hasRepeatableOrder(QueryPlan plan, Fragment fragment) {
+        if (PinnedLimits.readsImageRows(fragment)) {
+            // Unless RepeatableValues proves this order, the next attempt checks it.
+            return true;
+        }
         if (fragment.getSource() instanceof PlanNode.Values) {
             // A series is a sorted product of constants. A sort does not order -0.0 and 0.0.
             return fragment.placement() == Fragment.Placement.SINGLE
@@ -44,13 +47,6 @@ record RandomSeeds(RandomGenerator generator) {
                             .noneMatch(Types::isApproximate);
         }
         return ResultSequences.keepsSplitOrder(fragment, /* isLimited= */ false)
-                && fragment.listSteps().stream().noneMatch(step -> dependsOnSubqueryOrder(plan, step));
-    }
-
-    private static boolean dependsOnSubqueryOrder(QueryPlan plan, PlanNode step) {
-        return step instanceof PlanNode.BroadcastJoin join
-                && !join.buildOutputs().isEmpty()
-                && plan.images().stream()
-                        .noneMatch(image -> image instanceof ImageSpec.TableImage && image.id() == join.imageId());
+                && fragment.listSteps().stream().allMatch(new RepeatableValues(plan)::hasRepeatableMatchOrder);
     }
 }

@@ -6,6 +6,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
@@ -42,9 +43,7 @@ record RepeatableValues(QueryPlan plan) {
             case PlanNode.Project project when project.filter() == null -> isRepeatableUpTo(project.input(), endOffset);
             case PlanNode.Limit limit
             when PinnedLimits.isPinned(plan, limit) ->
-                PinnedLimits.listProducers(plan, limit).stream()
-                        .allMatch(producer -> isRepeatableUpTo(PinnedLimits.removeTaskLimit(producer), Long.MAX_VALUE)
-                                && producer.listSteps().stream().allMatch(this::hasRepeatableMatchOrder));
+                PinnedLimits.listProducers(plan, limit).stream().allMatch(this::isRepeatableProducer);
             case PlanNode.Limit limit
             when limit.offset() == 0 && limit.limit() >= endOffset -> isRepeatableUpTo(limit.input(), endOffset);
             case PlanNode.Sort sort when sort.limit() >= endOffset -> isRepeatableUpTo(sort.input(), Long.MAX_VALUE);
@@ -53,6 +52,14 @@ record RepeatableValues(QueryPlan plan) {
                 yield input == null || (isDeterministic(step) && isRepeatableUpTo(input, Long.MAX_VALUE));
             }
         };
+    }
+
+    /** Returns whether a pinned limit gets the same rows from {@code producer} wherever it cuts them. */
+    private boolean isRepeatableProducer(Fragment producer) {
+        return producer.placement() == Fragment.Placement.SINGLE
+                ? isRepeatableUpTo(producer.root(), Long.MAX_VALUE) && hasTotalOrder(producer.root())
+                : isRepeatableUpTo(PinnedLimits.removeTaskLimit(producer), Long.MAX_VALUE)
+                        && producer.listSteps().stream().allMatch(this::hasRepeatableMatchOrder);
     }
 
     private boolean isDeterministic(PlanNode step) {
@@ -64,7 +71,8 @@ record RepeatableValues(QueryPlan plan) {
                     PlanNode.ImageRows _,
                     PlanNode.PartitionedJoin _,
                     PlanNode.RankFilter _ -> true;
-            case PlanNode.RandomColumn random -> random.seed() != 0;
+            case PlanNode.RandomColumn random ->
+                random.seed() != 0 && (random.listSteps().getFirst() instanceof PlanNode.Scan || hasTotalOrder(random));
             case PlanNode.Sort _, PlanNode.Limit _ -> hasTotalOrder(step);
             // A plan reads ANY_VALUE only for groups with one distinct value.
             case PlanNode.Aggregate aggregate ->
@@ -80,14 +88,19 @@ record RepeatableValues(QueryPlan plan) {
     }
 
     /** A limit may cut the matches of one probe row, which come in the order of the image. */
-    private boolean hasRepeatableMatchOrder(PlanNode step) {
+    boolean hasRepeatableMatchOrder(PlanNode step) {
         return !(step instanceof PlanNode.BroadcastJoin join)
                 || join.buildOutputs().isEmpty()
                 || plan.images().stream()
                         .filter(spec -> spec.id() == join.imageId())
-                        .anyMatch(spec -> !(spec instanceof ImageSpec.QueryImage image)
-                                || new RepeatableValues(image.plan())
-                                        .hasTotalOrder(image.plan().getRoot().root()));
+                        .anyMatch(spec -> spec instanceof ImageSpec.TableImage || hasRepeatableRowNumbers(spec));
+    }
+
+    /** The row numbers of a table with a unique key depend on the versions that its image's builder has seen. */
+    private static boolean hasRepeatableRowNumbers(ImageSpec spec) {
+        return spec instanceof ImageSpec.QueryImage image
+                && new RepeatableValues(image.plan())
+                        .hasTotalOrder(image.plan().getRoot().root());
     }
 
     private static boolean isFloatingPointSum(WindowCall call) {
@@ -95,10 +108,19 @@ record RepeatableValues(QueryPlan plan) {
                 || (call.function() == WindowCall.Function.SUM && Types.isApproximate(call.type()));
     }
 
-    /** Returns whether the rows of each task are in the order of a sort in which only equal rows are tied. */
+    /** Returns whether the rows of each task are in the order of constants, or of a sort in which only equal rows are tied. */
     boolean hasTotalOrder(PlanNode step) {
         return switch (step) {
             case PlanNode.Sort sort -> coversAllColumns(sort.order(), sort) || hasOnlyFunctionsOfKeys(sort);
+            case PlanNode.Values _ -> true;
+            case PlanNode.ImageRows rows ->
+                rows.buildOutputs().isEmpty()
+                        || plan.images().stream()
+                                .anyMatch(spec -> spec.id() == rows.imageId() && hasRepeatableRowNumbers(spec));
+            case PlanNode.BroadcastJoin join ->
+                join.joinType() != JoinType.MATCHED_ROWS
+                        && hasRepeatableMatchOrder(join)
+                        && hasTotalOrder(join.input());
             case PlanNode.RandomColumn random -> hasTotalOrder(random.input());
             case PlanNode.Project project -> hasTotalOrder(project.input());
             case PlanNode.Window window -> hasTotalOrder(window.input());

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.execution;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.coordinator.scheduling.LayoutRequest;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Selects the splits, and the parts of splits, that hold exactly the rows of the {@link PinnedLimits} of one attempt. */
 final class SplitSelector {
@@ -59,7 +61,7 @@ final class SplitSelector {
         long lastCutOffset = endOffset == Long.MAX_VALUE ? limit.offset() : endOffset;
         long offset = 0;
         for (List<Fragment> copies :
-                Lists.partition(PinnedLimits.listProducers(request.plan(), limit), PinnedLimits.FRAGMENTS_PER_SCAN)) {
+                Lists.partition(PinnedLimits.listScans(request.plan(), limit), PinnedLimits.FRAGMENTS_PER_SCAN)) {
             Fragment scan = copies.getFirst();
             List<Split> wholeSplits = new ArrayList<>();
             copies.forEach(copy -> splitsByFragment.put(copy.id(), copy.id() == scan.id() ? wholeSplits : List.of()));
@@ -94,7 +96,63 @@ final class SplitSelector {
                 wholeSplits.addAll(splits.subList(index, splits.size()));
             }
         }
+        List<Fragment> imageReaders = PinnedLimits.listProducers(request.plan(), limit).stream()
+                .filter(PinnedLimits::readsImageRows)
+                .map(reader -> fragments.get(reader.id()))
+                .toList();
+        for (Fragment reader : imageReaders) {
+            // Counting stops only at lastCutOffset, after which more rows would change neither bound.
+            long startRow = Math.max(0, limit.offset() - offset);
+            long endRow = Math.max(0, endOffset - offset);
+            if (offset < lastCutOffset && reader.id() != imageReaders.getLast().id()) {
+                CountingTarget counts = new CountingTarget(/* isScan= */ false);
+                PlanNode rows = new PlanNode.Limit(new PlanNode.Project(reader.root(), null, List.of()), 0, endRow);
+                if (!tryRunCount(reader.withRoot(rows), splitsByFragment, counts)) {
+                    return false;
+                }
+                offset += counts.getRowCount(Batch.NO_SOURCE);
+            }
+            fragments.set(reader.id(), reader.withRoot(new PlanNode.Limit(reader.root(), startRow, endRow - startRow)));
+        }
         return true;
+    }
+
+    /** Sends the rows of {@code producer} to {@code counts}. {@code splits} is keyed by the fragment ids of the request. */
+    private boolean tryRunCount(Fragment producer, Map<Integer, List<Split>> splits, CountingTarget counts) {
+        Output gather = new Output.Gather(null);
+        List<Integer> ids = streamSubtreeIds(producer).sorted().toList();
+        List<Fragment> countFragments = new ArrayList<>();
+        Map<Integer, List<Split>> countSplits = new HashMap<>();
+        for (int id : ids) {
+            Fragment fragment = id == producer.id() ? producer : fragments.get(id);
+            PlanNode root = fragment.root();
+            if (fragment.getSource() instanceof PlanNode.RemoteSource source) {
+                List<Integer> inputIds =
+                        source.fragmentIds().stream().map(ids::indexOf).toList();
+                root = PlanChains.replaceSource(root, new PlanNode.RemoteSource(inputIds, source.types()));
+            }
+            if (splits.containsKey(id)) {
+                countSplits.put(countFragments.size(), splits.get(id));
+            }
+            countFragments.add(new Fragment(
+                    countFragments.size(),
+                    root,
+                    fragment.placement(),
+                    id == producer.id() ? gather : fragment.output(),
+                    fragment.estimatedInputRowCount(),
+                    null));
+        }
+        PlanNode source = new PlanNode.RemoteSource(List.of(ids.size() - 1), List.of());
+        countFragments.add(new Fragment(ids.size(), source, Fragment.Placement.ROOT, gather, 0, null));
+        QueryPlan plan = new QueryPlan(List.of(), List.of(), countFragments, false, 0, 0);
+        return runner.test(new LayoutRequest(plan, request.tables(), countSplits), counts);
+    }
+
+    private Stream<Integer> streamSubtreeIds(Fragment fragment) {
+        List<Integer> inputIds =
+                fragment.getSource() instanceof PlanNode.RemoteSource source ? source.fragmentIds() : List.of();
+        return Stream.concat(
+                inputIds.stream().map(fragments::get).flatMap(this::streamSubtreeIds), Stream.of(fragment.id()));
     }
 
     /** Returns the splits from {@code startIndex} on that have {@code minRowCount} rows before any filter. */
@@ -130,20 +188,8 @@ final class SplitSelector {
                         neededRowCount,
                         splits.stream().mapToLong(Split::rowCount).sum()),
                 1);
-        Output gather = new Output.Gather(null);
-        List<Fragment> countFragments = List.of(
-                new Fragment(
-                        0,
-                        new PlanNode.Limit(rows, 0, maxRowCount),
-                        Fragment.Placement.SOURCE,
-                        gather,
-                        scan.estimatedInputRowCount(),
-                        null),
-                new Fragment(
-                        1, new PlanNode.RemoteSource(List.of(0), List.of()), Fragment.Placement.ROOT, gather, 0, null));
-        QueryPlan plan = new QueryPlan(List.of(), List.of(), countFragments, false, 0, 0);
-        CountingTarget counts = new CountingTarget();
-        if (!runner.test(new LayoutRequest(plan, request.tables(), Map.of(0, splits)), counts)) {
+        CountingTarget counts = new CountingTarget(/* isScan= */ true);
+        if (!tryRunCount(scan.withRoot(new PlanNode.Limit(rows, 0, maxRowCount)), Map.of(scan.id(), splits), counts)) {
             return false;
         }
         if (splits.size() > 1

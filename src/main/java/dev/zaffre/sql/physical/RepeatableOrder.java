@@ -31,23 +31,33 @@ final class RepeatableOrder {
     /** Twice the largest supported result. A client reads only the start of a larger one, which must not wait for a sort. */
     private static final double MAX_ROW_COUNT = 100_000_000;
 
+    /** A sort between two limits reads all rows of the first, which may be this many times those that the second needs. */
+    private static final long MAX_LIMIT_RATIO = 10;
+
     private RepeatableOrder() {}
 
     /**
      * Merges the tasks of a partitioned window or join, so that a limit takes the same {@code rows} in every attempt. There are
-     * an estimated {@code rowCount} of them. With {@code isInnerLimit}, it also merges the tasks of an aggregation.
+     * an estimated {@code rowCount} of them. With {@code isInnerLimit}, it also merges the tasks of an aggregation, and sorts the
+     * filtered rows of another limit. The limit ends at {@code endOffset}.
      */
-    static RowStream mergePartitions(PlanBuilder builder, RowStream rows, double rowCount, boolean isInnerLimit) {
+    static RowStream mergePartitions(
+            PlanBuilder builder, RowStream rows, double rowCount, long endOffset, boolean isInnerLimit) {
+        RowStream.Chain first = rows.chains().getFirst();
         if (rowCount <= MIN_ROW_COUNT
                 || rowCount > MAX_ROW_COUNT
                 || rows.layout().isEmpty()
-                || rows.chains().size() > 1
-                || !needsMerge(rows.chains().getFirst(), isInnerLimit)) {
+                || !rows.chains().stream().skip(1).allMatch(chain -> isInnerLimit && readsImageRows(chain.node()))
+                || !(needsMerge(first, isInnerLimit)
+                        || (isInnerLimit && !rows.ordered() && filtersLimit(first.node(), endOffset)))) {
             return rows;
         }
-        PlanNode.Sort sort = createSort(rows.chains().getFirst().node(), List.of());
+        // A merge reads one fragment.
+        RowStream runs =
+                rows.chains().size() == 1 ? rows : builder.partition(rows, rows.layout(), null, rowCount, rowCount);
+        PlanNode.Sort sort = createSort(runs.chains().getFirst().node(), List.of());
         return builder.exchange(
-                rows.append(_ -> sort, rows.layout()), new Output.Merge(sort.order()), Placement.ROOT, rowCount);
+                runs.append(_ -> sort, rows.layout()), new Output.Merge(sort.order()), Placement.ROOT, rowCount);
     }
 
     /**
@@ -89,7 +99,11 @@ final class RepeatableOrder {
 
     /** Returns {@code plan} with a sort in each subquery whose image a resumed result needs in the same order. */
     static QueryPlan sortSubqueries(QueryPlan plan) {
-        return plan.estimatedRowCount() <= MIN_ROW_COUNT ? plan : sortSubqueries(plan, !plan.ordered());
+        if (plan.estimatedRowCount() <= MIN_ROW_COUNT) {
+            return plan;
+        }
+        // An added sort has no fallback plan once the client has a row.
+        return sortSubqueries(isBlocking(plan, plan.getRoot()) ? sortImageRows(plan) : plan, !plan.ordered());
     }
 
     private static QueryPlan sortSubqueries(QueryPlan plan, boolean isStreamed) {
@@ -99,12 +113,64 @@ final class RepeatableOrder {
         collectImageIds(
                 plan, plan.getRoot(), /* hasStreamedConsumer= */ false, /* hasLimitedConsumer= */ false, cutImageIds);
         List<ImageSpec> images = plan.images().stream()
-                .map(image -> image.mapPlan(subquery -> sortSubqueries(subquery, /* isStreamed= */ false)))
+                .map(image ->
+                        image.mapPlan(subquery -> sortSubqueries(sortImageRows(subquery), /* isStreamed= */ false)))
                 .map(image -> imageIds.contains(image.id()) && needsSort(image, cutImageIds.contains(image.id()))
                         ? image.mapPlan(RepeatableOrder::sortResult)
                         : image)
                 .toList();
         return plan.withParts(images, plan.fragments());
+    }
+
+    /** Returns whether {@code fragment} emits no row before it has all of its input. */
+    private static boolean isBlocking(QueryPlan plan, Fragment fragment) {
+        return fragment.listSteps().stream()
+                        .anyMatch(step -> step instanceof PlanNode.Sort || step instanceof PlanNode.Aggregate)
+                || (fragment.getSource() instanceof PlanNode.RemoteSource source
+                        && source.fragmentIds().size() == 1
+                        && isBlocking(
+                                plan, plan.fragments().get(source.fragmentIds().getFirst())));
+    }
+
+    /** Sorts the rows that a limit or {@code random()} reads from a table's image, which a rebuild may number differently. */
+    private static QueryPlan sortImageRows(QueryPlan plan) {
+        List<Fragment> fragments = new ArrayList<>(plan.fragments());
+        for (Fragment fragment : plan.fragments()) {
+            boolean dependsOnOrder = false;
+            for (PlanNode step : fragment.listSteps().reversed()) {
+                dependsOnOrder |= step instanceof PlanNode.Limit || step instanceof PlanNode.RandomColumn;
+                dependsOnOrder &= !(step instanceof PlanNode.Sort || step instanceof PlanNode.Aggregate);
+                if (dependsOnOrder
+                        && step instanceof PlanNode.ImageRows rows
+                        && !rows.buildOutputs().isEmpty()
+                        && plan.images().stream()
+                                .anyMatch(image ->
+                                        image instanceof ImageSpec.TableImage && image.id() == rows.imageId())) {
+                    PlanNode root = PlanChains.replaceStep(fragment.root(), rows, createSort(rows, List.of()));
+                    fragments.set(fragment.id(), fragment.withRoot(root));
+                    break;
+                }
+            }
+        }
+        return plan.withParts(plan.images(), List.copyOf(fragments));
+    }
+
+    private static boolean readsImageRows(PlanNode chain) {
+        return chain.listSteps().stream().anyMatch(PlanNode.ImageRows.class::isInstance);
+    }
+
+    /** Returns whether {@code chain} ends with a filter of a limit that is not much larger than {@code endOffset}. */
+    private static boolean filtersLimit(PlanNode chain, long endOffset) {
+        PlanNode step = chain;
+        boolean hasFilter = false;
+        while (step instanceof PlanNode.Project project) {
+            hasFilter |= project.filter() != null;
+            step = project.input();
+        }
+        return hasFilter
+                && step instanceof PlanNode.Limit limit
+                && limit.input() instanceof PlanNode.RemoteSource
+                && limit.limit() / MAX_LIMIT_RATIO <= endOffset;
     }
 
     private static PlanNode breakTies(PlanNode step, boolean needsTotalOrder) {
@@ -130,7 +196,7 @@ final class RepeatableOrder {
 
     /**
      * Below a limit whose rows stream to the client, every image counts, because it resumes only with identical images. Below any
-     * other limit, those count that order the matches of a probe row.
+     * other limit or {@code random()}, those count that order the matches of a probe row.
      */
     private static void collectImageIds(
             QueryPlan plan,
@@ -140,20 +206,25 @@ final class RepeatableOrder {
             Set<Integer> imageIds) {
         boolean isStreamed = hasStreamedConsumer;
         boolean isLimited = hasLimitedConsumer;
+        boolean feedsRandomColumn = false;
         for (PlanNode step : fragment.listSteps().reversed()) {
             switch (step) {
                 case PlanNode.Aggregate _, PlanNode.Sort _ -> {
                     isStreamed = false;
                     isLimited = false;
+                    feedsRandomColumn = false;
                 }
                 case PlanNode.Limit _ -> isLimited = true;
+                case PlanNode.RandomColumn _ -> feedsRandomColumn = true;
                 case PlanNode.ImageRows rows -> {
                     if (isStreamed) {
                         imageIds.add(rows.imageId());
                     }
                 }
                 case PlanNode.BroadcastJoin join -> {
-                    if (join.buildOutputs().isEmpty() ? isStreamed && isLimited : isStreamed || isLimited) {
+                    if (join.buildOutputs().isEmpty()
+                            ? isStreamed && isLimited
+                            : isStreamed || isLimited || feedsRandomColumn) {
                         imageIds.add(join.imageId());
                     }
                 }

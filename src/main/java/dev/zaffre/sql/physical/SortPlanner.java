@@ -40,6 +40,7 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
                             fragmenter.builder,
                             input,
                             fragmenter.estimator.estimateRowCount(sort.input()),
+                            sort.getEnd(),
                             fragmenter.builder.innerLimits.contains(sort))
                     : input;
             return applyLimit(rows.hasOneTask() ? rows : gatherLimited(rows, rowCount));

@@ -116,19 +116,58 @@ class ResultSequencesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The matched and the unmatched rows reach the limit in any order",
-            withExceptions = AssertionError.class)
     void aSortAboveTheLimitOfAFullJoinResumes() {
         assertResumes("SELECT * FROM (SELECT sale_id, p.product_id %s LIMIT 250000) x ORDER BY 2".formatted(FULL_JOIN));
     }
 
     @Test
     @ExpectedToFail(
-            value = "The unmatched rows of the image have no split that could seed their values",
+            value = "A rebuilt image of a changed table may have its unmatched rows in another order",
             withExceptions = AssertionError.class)
     void randomValuesOverAFullJoinResume() {
         assertResumes("SELECT sale_id, p.product_id, random() " + FULL_JOIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The first limit has too many rows to sort them for the second",
+            withExceptions = AssertionError.class)
+    void aSortAboveALimitOfAMuchLargerFilteredLimitResumes() {
+        assertResumes("""
+                SELECT * FROM (SELECT * FROM (SELECT sale_id FROM sales LIMIT 70000000) a WHERE sale_id % 7 > 0 LIMIT 300000) b
+                ORDER BY 1""");
+    }
+
+    @Test
+    void randomValuesOverAStreamedFullJoinHaveSeedsAndNoAddedSort() {
+        QueryPlan plan = new RandomSeeds(new Random(1))
+                .addSeeds(
+                        SortBoundariesTest.createPlan("SELECT sale_id, p.product_id, random() " + FULL_JOIN, "merge"));
+
+        assertThat(plan.fragments())
+                .flatMap(Fragment::listSteps)
+                .noneMatch(PlanNode.Sort.class::isInstance)
+                .filteredOn(step -> step instanceof PlanNode.RandomColumn random && random.seed() != 0)
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sale_id, p.product_id, random() " + FULL_JOIN,
+                "SELECT sale_id, n, random() FROM sales FULL JOIN (SELECT store_id, count(*) AS n FROM sales GROUP BY 1) g USING (store_id)",
+                "SELECT sale_id, t.store_id " + FULL_JOIN
+                        + " FULL JOIN store t ON t.store_id = p.product_id LIMIT 300000",
+                "SELECT * FROM (SELECT sale_id, store_id FROM sales LIMIT 70000000) a LIMIT 300000",
+                "SELECT sale_id + 1, store_id FROM (SELECT * FROM sales LIMIT 700000 OFFSET 7) a LIMIT 300000 OFFSET 450000",
+                "SELECT * FROM (SELECT sale_id, store_id FROM sales LIMIT 700000) a WHERE sale_id % 7 > 0 LIMIT 300000",
+                "SELECT i, sale_id FROM generate_series(1, 400000) s(i) LEFT JOIN sales ON customer_id = i LIMIT 300000",
+                "SELECT i, store_id FROM generate_series(1, 400000) s(i) LEFT JOIN store ON store_id = i LIMIT 300000",
+                "SELECT i, n FROM generate_series(1, 400000) s(i)"
+                        + " LEFT JOIN (SELECT product_id / 2 AS k, count(*) AS n FROM product GROUP BY 1) g ON k = i LIMIT 300000"
+            })
+    void aSortAboveNestedLimitsOrAnOuterJoinResumes(String rows) {
+        assertResumes("SELECT * FROM (%s) x ORDER BY 2".formatted(rows));
     }
 
     @ParameterizedTest
