@@ -23,10 +23,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** Runs operators on the calling thread, over rows of the objects that {@link JavaValues} describes. */
 public final class OperatorHarness implements AutoCloseable {
+    private final ExecutorService ioExecutor = Executors.newVirtualThreadPerTaskExecutor();
     private final MemoryPool pool;
     private final FragmentContext fragment;
 
@@ -36,7 +39,7 @@ public final class OperatorHarness implements AutoCloseable {
 
     public OperatorHarness(int batchSize, long memoryLimit, Path spillDirectory) {
         pool = new MemoryPool("worker.memory_limit", memoryLimit);
-        fragment = createFragment(pool, batchSize, new CpuAccount(), Thread::startVirtualThread, spillDirectory);
+        fragment = createFragment(pool, batchSize, new CpuAccount(), ioExecutor, spillDirectory);
     }
 
     /** Returns the context of a query that is alone in {@code pool}. */
@@ -115,8 +118,10 @@ public final class OperatorHarness implements AutoCloseable {
         return rows;
     }
 
+    /** Waits for running I/O, as {@link Pipeline#close} does, because a read would write to the freed memory. */
     @Override
     public void close() {
+        ioExecutor.close();
         fragment.memory().close();
         assertThat(pool.getUsedBytes()).isZero();
         pool.trim();
