@@ -2,17 +2,19 @@ package dev.zaffre.memory;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
  * The checksums of the blocks of a mapped file. The kernel may reclaim a mapped page and read it back from the disk at any time,
- * so a reader verifies the blocks that it has read before it uses their bytes. Several threads may verify at once.
+ * so a reader uses only verified copies of blocks; see {@link BlockCache}. Several threads may read at once.
  */
 public final class BlockChecksums implements AutoCloseable {
     /** Verifies nothing, for memory that is not read from a file. */
@@ -57,66 +59,37 @@ public final class BlockChecksums implements AutoCloseable {
         return address >= content.address() && address - content.address() < content.size();
     }
 
-    public long getBlockIndex(long address) {
-        return (address - content.address()) >> blockSizeLog2;
+    /** Returns a cache for the reads of one thread, in which consecutive reads of a block share its verification. */
+    public BlockCache createCache() {
+        return new BlockCache(1, address -> containsAddress(address) ? this : NONE);
     }
 
     /** Records that the content from {@code address}, at which a block starts, is the whole blocks of {@code bytes}. */
     public void updateRange(long address, Buffer bytes) {
         for (long index = 0; index << blockSizeLog2 < bytes.size(); index++) {
-            checksums.setInt(getBlockIndex(address) + index, computeChecksum(bytes, index));
-        }
-    }
-
-    /** Throws DATA_CORRUPT unless the blocks of the {@code size} bytes at {@code address} are intact. */
-    public void verifyRange(long address, long size) {
-        if (this != NONE && size > 0) {
-            for (long index = getBlockIndex(address); index <= getBlockIndex(address + size - 1); index++) {
-                verifyBlock(index);
-            }
-        }
-    }
-
-    /** Verifies the {@code size} bytes at each of {@code count} addresses. Neighbors in one block share its verification. */
-    public void verifyElements(int count, int size, IntToLongFunction getAddress) {
-        long verifiedIndex = -1;
-        for (int element = 0; this != NONE && size > 0 && element < count; element++) {
-            long address = getAddress.applyAsLong(element);
-            long lastIndex = getBlockIndex(address + size - 1);
-            if (getBlockIndex(address) != verifiedIndex || lastIndex != verifiedIndex) {
-                verifyRange(address, size);
-                verifiedIndex = lastIndex;
-            }
-        }
-    }
-
-    public void verifyBlock(long index) {
-        if (computeChecksum(content, index) != checksums.getInt(index)) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_CORRUPT,
-                    "The block at offset %d of a temporary file in %s does not match its checksum"
-                            .formatted(index << blockSizeLog2, reportDamage.get()));
+            checksums.setInt(
+                    getBlockIndex(address) + index,
+                    computeChecksum(sliceBlock(bytes, index).asByteBuffer()));
         }
     }
 
     /** Returns the verified element {@code index} of {@code field}, which is a part of the content. */
     public long readLong(Buffer field, long index) {
-        long value = field.getLong(index);
-        verifyRange(field.address() + Long.BYTES * index, Long.BYTES);
-        return value;
+        return this == NONE ? field.getLong(index) : readElement(field, index, Long.BYTES);
     }
 
-    /** As {@link #readLong}. */
+    /** As {@link #readLong}. At least 8 bytes of the content must follow {@code field}. */
     public int readInt(Buffer field, long index) {
-        int value = field.getInt(index);
-        verifyRange(field.address() + Integer.BYTES * index, Integer.BYTES);
-        return value;
+        return this == NONE ? field.getInt(index) : (int) readElement(field, index, Integer.BYTES);
     }
 
     /** Returns a verified copy of {@code field} in {@code copyMemory}, or {@code field} itself if it is not mapped. */
     public Buffer loadField(Buffer field, MemoryContext copyMemory) {
-        Buffer copy = this == NONE ? field : copyMemory.allocateCopy(field);
-        verifyRange(field.address(), field.size());
+        if (this == NONE) {
+            return field;
+        }
+        Buffer copy = copyMemory.allocate(field.size());
+        createCache().copyBytes(field.address(), copy.address(), field.size());
         return copy;
     }
 
@@ -126,11 +99,44 @@ public final class BlockChecksums implements AutoCloseable {
         memory.close();
     }
 
-    private int computeChecksum(Buffer bytes, long index) {
+    /** Returns the block of the content that includes {@code address}. */
+    Buffer getBlock(long address) {
+        return sliceBlock(content, getBlockIndex(address));
+    }
+
+    /** Copies the block that starts at {@code address} to {@code target}, and throws DATA_CORRUPT unless the copy is intact. */
+    void readBlock(long address, byte[] target) {
+        MemorySegment.copy(NativeMemory.ALL, ValueLayout.JAVA_BYTE, address, target, 0, target.length);
+        if (computeChecksum(ByteBuffer.wrap(target)) != checksums.getInt(getBlockIndex(address))) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_CORRUPT,
+                    "The block at offset %d of a temporary file in %s does not match its checksum"
+                            .formatted(address - content.address(), reportDamage.get()));
+        }
+    }
+
+    /** Replaces the block that starts at {@code address} by {@code source}. */
+    void writeBlock(long address, byte[] source) {
+        checksums.setInt(getBlockIndex(address), computeChecksum(ByteBuffer.wrap(source)));
+        NativeMemory.copyFromArray(source, 0, address, source.length);
+    }
+
+    private long readElement(Buffer field, long index, int size) {
+        return createCache().readLong(field.slice(size * index, size).address());
+    }
+
+    private long getBlockIndex(long address) {
+        return (address - content.address()) >> blockSizeLog2;
+    }
+
+    private Buffer sliceBlock(Buffer bytes, long index) {
         long offset = index << blockSizeLog2;
+        return bytes.slice(offset, Math.min(1L << blockSizeLog2, bytes.size() - offset));
+    }
+
+    private static int computeChecksum(ByteBuffer block) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes.slice(offset, Math.min(1L << blockSizeLog2, bytes.size() - offset))
-                .asByteBuffer());
+        checksum.update(block);
         return (int) checksum.getValue();
     }
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.Buffer;
 
 /** Sets of rows with one bit for each row, in 64-bit words. */
@@ -16,9 +17,9 @@ public final class Bitmaps {
         return (int) (bitmap.getLong(row >>> 6) >>> row) & 1;
     }
 
-    /** Returns the address of the byte that holds the bit of {@code row}. */
-    static long getByteAddress(Buffer bitmap, int row) {
-        return bitmap.address() + (row >>> 3);
+    /** As {@link #getBit}, through {@code cache}. */
+    static int readBit(Buffer bitmap, int row, BlockCache cache) {
+        return (int) (cache.readLong(bitmap.address() + 8L * (row >>> 6)) >>> row) & 1;
     }
 
     /** Adds the first {@code count} of {@code rows}. */

@@ -1,8 +1,10 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
+import java.lang.foreign.Arena;
 
 /**
  * The table of sparse words: exact for any 64-bit word, at 12.8 bytes for each row and one cache line for most lookups.
@@ -96,16 +98,23 @@ final class BucketTable implements WordTable {
     @Override
     public void visitEntries(Buffer rowBitmap, EntryVisitor visitor) {
         int[] slotIndexes = new int[BLOCK_SIZE * SLOT_COUNT];
-        for (long firstBucket = 0; firstBucket < bucketCount; firstBucket += BLOCK_SIZE) {
-            int count = (int) Math.min(BLOCK_SIZE, bucketCount - firstBucket);
-            checksums.verifyRange(getBucketAddress(firstBucket), (long) BUCKET_SIZE * count);
-            int selectedCount = selectSlots(getBucketAddress(firstBucket), count, rowBitmap, slotIndexes);
-            for (int index = 0; index < selectedCount; index++) {
-                long slot = NativeMemory.getLong(getBucketAddress(firstBucket) + 8L * slotIndexes[index]);
-                visitor.visitEntry(
-                        recoverWord(firstBucket + slotIndexes[index] / 8, slotIndexes[index] % 8), getRow(slot));
+        try (Arena arena = Arena.ofConfined()) {
+            long copyAddress = arena.allocate((long) BUCKET_SIZE * BLOCK_SIZE).address();
+            for (long firstBucket = 0; firstBucket < bucketCount; firstBucket += BLOCK_SIZE) {
+                int count = (int) Math.min(BLOCK_SIZE, bucketCount - firstBucket);
+                checksums
+                        .createCache()
+                        .copyBytes(getBucketAddress(firstBucket), copyAddress, (long) BUCKET_SIZE * count);
+                int selectedCount = selectSlots(copyAddress, count, rowBitmap, slotIndexes);
+                for (int index = 0; index < selectedCount; index++) {
+                    long slot = NativeMemory.getLong(copyAddress + 8L * slotIndexes[index]);
+                    long bucket = slotIndexes[index] / 8;
+                    visitor.visitEntry(
+                            recoverWord(
+                                    firstBucket + bucket, copyAddress + BUCKET_SIZE * bucket, slotIndexes[index] % 8),
+                            getRow(slot));
+                }
             }
-            checksums.verifyRange(getBucketAddress(firstBucket), (long) BUCKET_SIZE * count);
         }
     }
 
@@ -155,12 +164,25 @@ final class BucketTable implements WordTable {
             loadControls(attempt, words, start, blockSize, scratch);
             locateSlots(scratch.hashes, scratch.controls, blockSize, scratch.addresses);
             loadWords(scratch.addresses, blockSize, scratch.slots);
-            // A slot and its control word have the same checksum.
-            checksums.verifyElements(blockSize, Long.BYTES, index -> scratch.addresses[index]);
+            if (checksums != BlockChecksums.NONE) {
+                loadVerifiedWords(blockSize, scratch);
+            }
             compareSlots(scratch.hashes, scratch.controls, blockSize, attempt, rowBits, scratch.slots);
             continuedCount = storeRows(scratch.slots, blockSize, start, rows, scratch.continuedIndexes, continuedCount);
         }
         return continuedCount;
+    }
+
+    /** Replaces the control words and slots of {@code scratch}, whose loads from the mapping have only prefetched them. */
+    private void loadVerifiedWords(int count, ProbeScratch scratch) {
+        BlockCache cache = checksums.createCache();
+        for (int index = 0; index < count; index++) {
+            long hash = scratch.hashes[index];
+            long bucketAddress = getBucketAddress(getBucket(hash, bucketCount));
+            long control = cache.readLong(bucketAddress + CONTROL_OFFSET);
+            scratch.controls[index] = control;
+            scratch.slots[index] = cache.readLong(bucketAddress + getSlotOffset(matchTags(control, hash)));
+        }
     }
 
     private void loadControls(int attempt, long[] words, int start, int count, ProbeScratch scratch) {
@@ -276,9 +298,9 @@ final class BucketTable implements WordTable {
         return hasZeroTag ? taggedCount + 1 : taggedCount;
     }
 
-    private long recoverWord(long bucket, int slotIndex) {
-        long slot = NativeMemory.getLong(getBucketAddress(bucket) + 8L * slotIndex);
-        long tag = NativeMemory.getByte(getBucketAddress(bucket) + CONTROL_OFFSET + slotIndex) & 0xFF;
+    private long recoverWord(long bucket, long bucketAddress, int slotIndex) {
+        long slot = NativeMemory.getLong(bucketAddress + 8L * slotIndex);
+        long tag = NativeMemory.getByte(bucketAddress + CONTROL_OFFSET + slotIndex) & 0xFF;
         long storedBits = (slot >>> (rowBits + ATTEMPT_BITS)) << 8 | tag;
         long storedMask = -1L >>> Math.max(0, rowBits - ATTEMPT_BITS);
         long firstHashOfBucket = Math.ceilDiv(bucket << 32, bucketCount) << 32;

@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
@@ -124,7 +125,13 @@ public final class ColumnSection {
         for (int index = 0; index < count; index++) {
             nulls.setByte(index, (byte) Bitmaps.getBit(nullBitmap, rows[index]));
         }
-        checksums.verifyElements(count, 1, index -> Bitmaps.getByteAddress(nullBitmap, rows[index]));
+        if (checksums != BlockChecksums.NONE) {
+            // The loop above has only prefetched the words.
+            BlockCache cache = checksums.createCache();
+            for (int index = 0; index < count; index++) {
+                nulls.setByte(index, (byte) Bitmaps.readBit(nullBitmap, rows[index], cache));
+            }
+        }
         return nulls;
     }
 

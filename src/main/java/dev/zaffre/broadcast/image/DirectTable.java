@@ -1,12 +1,11 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 
 /** The table of dense words. Slot {@code word - minimum} holds the row plus one; the slot after the range is empty. */
 record DirectTable(long minimum, long wordCount, Buffer slots, BlockChecksums checksums) implements WordTable {
-    private static final int VISIT_BATCH_SIZE = 1024;
-
     static long getSize(long wordCount) {
         return 4 * (wordCount + 1);
     }
@@ -16,8 +15,17 @@ record DirectTable(long minimum, long wordCount, Buffer slots, BlockChecksums ch
         for (int index = 0; index < count; index++) {
             rows[index] = slots.getInt(findSlot(words[index])) - 1;
         }
-        checksums.verifyElements(
-                count, Integer.BYTES, index -> slots.address() + Integer.BYTES * findSlot(words[index]));
+        if (checksums != BlockChecksums.NONE) {
+            // The loop above has only prefetched the slots.
+            BlockCache cache = checksums.createCache();
+            for (int index = 0; index < count; index++) {
+                rows[index] = readRow(findSlot(words[index]), cache);
+            }
+        }
+    }
+
+    private int readRow(long slot, BlockCache cache) {
+        return (int) cache.readLong(slots.address() + Integer.BYTES * slot) - 1;
     }
 
     private long findSlot(long word) {
@@ -42,18 +50,11 @@ record DirectTable(long minimum, long wordCount, Buffer slots, BlockChecksums ch
 
     @Override
     public void visitEntries(Buffer rowBitmap, EntryVisitor visitor) {
-        int[] batch = new int[VISIT_BATCH_SIZE];
-        for (long firstSlot = 0; firstSlot < wordCount; firstSlot += batch.length) {
-            int count = (int) Math.min(batch.length, wordCount - firstSlot);
-            for (int index = 0; index < count; index++) {
-                batch[index] = slots.getInt(firstSlot + index);
-            }
-            checksums.verifyRange(slots.address() + Integer.BYTES * firstSlot, (long) Integer.BYTES * count);
-            for (int index = 0; index < count; index++) {
-                int row = batch[index] - 1;
-                if (row != NO_ROW && Bitmaps.getBit(rowBitmap, row) != 0) {
-                    visitor.visitEntry(minimum + firstSlot + index, row);
-                }
+        BlockCache cache = checksums.createCache();
+        for (long slot = 0; slot < wordCount; slot++) {
+            int row = readRow(slot, cache);
+            if (row != NO_ROW && Bitmaps.getBit(rowBitmap, row) != 0) {
+                visitor.visitEntry(minimum + slot, row);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.zaffre.broadcast.image;
 
+import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
@@ -37,19 +38,14 @@ record PackedArray(long address, int length, long base, int width, long mask, Bl
     }
 
     long get(int index) {
-        long value = getUnverified(index);
-        checksums.verifyRange(getAddress(index), width);
-        return value;
+        return checksums == BlockChecksums.NONE ? getUnverified(index) : get(index, checksums.createCache());
     }
 
-    /** Returns an element that is valid only after {@link #verifyElements}. */
-    long getUnverified(int index) {
-        return (NativeMemory.getLong(getAddress(index)) & mask) + base;
-    }
-
-    /** Verifies {@code runLength} elements from each of the first {@code count} of {@code rows}. */
-    void verifyElements(int[] rows, int count, int runLength) {
-        checksums.verifyElements(count, runLength * width, index -> address + (long) rows[index] * width);
+    /** As {@link #get(int)}, through a {@code cache} of {@link #checksums}. */
+    long get(int index, BlockCache cache) {
+        return checksums == BlockChecksums.NONE
+                ? getUnverified(index)
+                : (cache.readLong(getAddress(index)) & mask) + base;
     }
 
     /** Returns whether every element is from 0 to {@code limit - 1}. */
@@ -71,23 +67,32 @@ record PackedArray(long address, int length, long base, int width, long mask, Bl
     void gather(int[] rows, int count, Buffer target) {
         long targetAddress = target.slice(0, 8L * count).address();
         loadWords(address, width, rows, count, targetAddress);
-        verifyElements(rows, count, 1);
+        if (checksums != BlockChecksums.NONE) {
+            BlockCache cache = checksums.createCache();
+            for (int index = 0; index < count; index++) {
+                target.setLong(index, cache.readLong(address + (long) rows[index] * width));
+            }
+        }
         decodeWords(targetAddress, count, mask, base);
     }
 
     /** Stores the element {@code rows[i]} in {@code target[2 * i + wordIndex]}. */
     void gatherIntoPairs(int[] rows, int count, Buffer target, int wordIndex) {
         prefetch(rows, count);
+        BlockCache cache = checksums.createCache();
         for (int index = 0; index < count; index++) {
-            target.setLong(2L * index + wordIndex, getUnverified(rows[index]));
+            target.setLong(2L * index + wordIndex, get(rows[index], cache));
         }
-        verifyElements(rows, count, 1);
     }
 
     void prefetch(int[] rows, int count) {
         if ((long) length * width >= Prefetch.MIN_ARRAY_SIZE) {
             Prefetch.loadElements(address, width, rows, count);
         }
+    }
+
+    private long getUnverified(int index) {
+        return (NativeMemory.getLong(getAddress(index)) & mask) + base;
     }
 
     private long getAddress(int index) {

@@ -3,6 +3,7 @@ package dev.zaffre.broadcast.image;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import java.util.HashMap;
@@ -45,10 +46,10 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
             Prefetch.loadStrings(target.address(), count);
         }
         if (isMapped()) {
+            BlockCache cache = excessOffsets.checksums().createCache();
             mapStrings(rows, count, target, (_, string) -> {
                 long address = scratch.allocateStringBytes(string.getLong(1));
-                Strings.copy(string.getLong(0), address, (int) string.getLong(1));
-                excessOffsets.checksums().verifyRange(string.getLong(0), string.getLong(1));
+                cache.copyBytes(string.getLong(0), address, string.getLong(1));
                 string.setLong(0, address);
             });
         }
@@ -102,18 +103,15 @@ record StringArray(int minLength, PackedArray excessOffsets, Buffer bytes) {
     }
 
     private void locateStrings(int[] rows, int count, Buffer target) {
+        BlockCache cache = excessOffsets.checksums().createCache();
         for (int index = 0; index < count; index++) {
             int row = rows[index];
-            long excessOffset = excessOffsets.getUnverified(row);
+            long excessOffset = excessOffsets.get(row, cache);
             long offset = (long) row * minLength + excessOffset;
-            long length = excessOffsets.getUnverified(row + 1) - excessOffset + minLength;
-            if ((offset | length | (bytes.size() - offset - length)) < 0) {
-                excessOffsets.verifyElements(rows, count, 2);
-            }
+            long length = excessOffsets.get(row + 1, cache) - excessOffset + minLength;
             target.setLong(2L * index, bytes.address() + Objects.checkFromIndexSize(offset, length, bytes.size()));
             target.setLong(2L * index + 1, length);
         }
-        excessOffsets.verifyElements(rows, count, 2);
     }
 
     /** Appends strings in order. */

@@ -24,8 +24,10 @@ final class BoundaryMarker {
     private final List<SortKey> partitionKeys;
     private final List<SortKey> order;
     private final ScratchVector scratch;
+    private final BufferedValueOrder valueOrder;
 
-    BoundaryMarker(PlanNode.Window node, MemoryContext memory) {
+    BoundaryMarker(PlanNode.Window node, MemoryContext memory, BufferedValueOrder valueOrder) {
+        this.valueOrder = valueOrder;
         partitionKeys = SortKey.listAscending(node.partitionKeys());
         order = node.order();
         scratch = new ScratchVector(Type.BIGINT, memory);
@@ -52,11 +54,11 @@ final class BoundaryMarker {
         return row;
     }
 
-    private static void markChanges(SortKey key, Batch batch, Batch earlierRows, long bits, Buffer marks) {
+    private void markChanges(SortKey key, Batch batch, Batch earlierRows, long bits, Buffer marks) {
         Vector column = batch.getColumn(key.columnIndex());
         int previousRow = earlierRows.rowCount() - 1;
         if (previousRow >= 0
-                && RowOrder.compareKeys(key, earlierRows.getColumn(key.columnIndex()), previousRow, column, 0) != 0) {
+                && valueOrder.compareKeys(key, earlierRows.getColumn(key.columnIndex()), previousRow, column, 0) != 0) {
             marks.setLong(0, bits);
         }
         boolean comparesWords = column.getLayout() == Layout.LONG && column.nulls() == null;

@@ -2,7 +2,6 @@ package dev.zaffre.execution.window;
 
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
-import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
@@ -58,23 +57,22 @@ final class BufferedColumn {
             chunk = memory.allocate(newChunkSize);
             chunkOffset = 0;
         }
-        Buffer target = values.slice(firstRow * valueSize, count * valueSize);
-        memory.writeRange(target, () -> {
-            decodedStrings.flatten(source, count).values().copyTo(0, target, 0, target.size());
-            if (hasBorrowedBytes(source)) {
-                Buffer bytes = chunk.slice(chunkOffset, source.sumStringLengths(count));
-                memory.writeRange(bytes, () -> Strings.copyAll(target, count, bytes.address()));
-                chunkOffset += bytes.size();
-            }
-        });
-        Buffer sourceNulls = source.nulls();
-        Buffer targetNulls = nulls.slice(firstRow, count);
-        if (sourceNulls == null) {
-            memory.writeRange(targetNulls, () -> targetNulls.fill((byte) 0));
-        } else {
-            memory.writeRange(targetNulls, () -> sourceNulls.copyTo(0, targetNulls, 0, count));
-            hasNulls = true;
+        Buffer newValues = decodedStrings.flatten(source, count).values();
+        if (hasBorrowedBytes(source)) {
+            newValues = decodedStrings.prepareValues(count);
+            source.values().copyTo(0, newValues, 0, count * valueSize);
+            Buffer bytes = chunk.slice(chunkOffset, source.sumStringLengths(count));
+            memory.copyStrings(newValues, count, bytes.address());
+            chunkOffset += bytes.size();
         }
+        writeRange(newValues, values.slice(firstRow * valueSize, count * valueSize));
+        Buffer newNulls = source.nulls();
+        hasNulls |= newNulls != null;
+        if (newNulls == null) {
+            newNulls = decodedStrings.prepareNulls(count).slice(0, count);
+            newNulls.fill((byte) 0);
+        }
+        writeRange(newNulls, nulls.slice(firstRow, count));
     }
 
     Vector getVector() {
@@ -87,6 +85,10 @@ final class BufferedColumn {
         fullChunks.clear();
         chunkOffset = 0;
         hasNulls = false;
+    }
+
+    private void writeRange(Buffer source, Buffer target) {
+        memory.copyBytes(source.slice(0, target.size()).address(), target.address(), target.size());
     }
 
     private static boolean hasBorrowedBytes(Vector source) {

@@ -1,6 +1,5 @@
 package dev.zaffre.execution.window;
 
-import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -17,21 +16,18 @@ record Concatenation(WindowCall call, ResultColumn results) implements WindowFun
         RowRanges partitions = slice.partitions();
         for (int index = 0; index < slice.count(); index++) {
             if (partitions.starts[index] == slice.firstRow() + index) {
-                slice.memory()
-                        .beginRowReads(
-                                strings, partitions.starts[index], partitions.ends[index] - partitions.starts[index]);
-                concatenateRows(strings, partitions.starts[index], partitions.ends[index], index);
+                concatenateRows(strings, partitions.starts[index], partitions.ends[index], index, slice.memory());
             }
         }
         return results.build();
     }
 
-    private void concatenateRows(Vector strings, int start, int end, int resultIndex) {
+    private void concatenateRows(Vector strings, int start, int end, int resultIndex, SpillableMemory memory) {
         long length = 0;
         boolean hasValue = false;
         for (int row = start; row < end; row++) {
-            if (!strings.isNull(row)) {
-                length += strings.getStringLength(row);
+            if (!memory.isNull(strings, row)) {
+                length += memory.readLong(strings.values(), 2L * row + 1);
                 hasValue = true;
             }
         }
@@ -45,9 +41,10 @@ record Concatenation(WindowCall call, ResultColumn results) implements WindowFun
         }
         long address = results.allocateString(resultIndex, (int) length);
         for (int row = start; row < end; row++) {
-            if (!strings.isNull(row)) {
-                Strings.copy(strings.getStringAddress(row), address, strings.getStringLength(row));
-                address += strings.getStringLength(row);
+            if (!memory.isNull(strings, row)) {
+                long stringLength = memory.readLong(strings.values(), 2L * row + 1);
+                memory.copyBytes(memory.readLong(strings.values(), 2L * row), address, stringLength);
+                address += stringLength;
             }
         }
     }

@@ -12,7 +12,6 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.execution.sort.RowOrder;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.WindowCall;
 
@@ -30,17 +29,12 @@ interface FrameAccumulator {
 
     void writeResult(long state, Vector column, ResultColumn results, int index);
 
-    /** Returns the row that the other methods read for {@code state}, or -1. */
-    default int getRow(long state) {
-        return -1;
-    }
-
-    static FrameAccumulator create(WindowCall call) {
+    static FrameAccumulator create(WindowCall call, SpillableMemory memory) {
         return switch (call.function()) {
             case COUNT -> new Count();
-            case SUM -> call.type().isExactNumeric() ? new ExactSum(call.type()) : new ApproximateSum();
-            case POWER_SUMS -> new Powers();
-            default -> new Selection(call.function());
+            case SUM -> call.type().isExactNumeric() ? new ExactSum(call.type(), memory) : new ApproximateSum(memory);
+            case POWER_SUMS -> new Powers(memory);
+            default -> new Selection(call.function(), memory, new BufferedValueOrder(memory));
         };
     }
 
@@ -63,13 +57,17 @@ interface FrameAccumulator {
     }
 
     /** SUM in 128 bits. A BIGINT sum cannot overflow, because it adds up to 2^30 values of 32 bits, or row counts. */
-    record ExactSum(Type type) implements FrameAccumulator {
+    record ExactSum(Type type, SpillableMemory memory) implements FrameAccumulator {
         @Override
         public void add(long state, Vector column, int row) {
             if (column.getLayout() == Layout.LONG) {
-                addWords(state, column.getLong(row), column.getLong(row) >> 63);
+                long value = memory.readLong(column.values(), row);
+                addWords(state, value, value >> 63);
             } else {
-                addWords(state, column.getLow(row), column.getHigh(row));
+                addWords(
+                        state,
+                        memory.readLong(column.values(), 2L * row),
+                        memory.readLong(column.values(), 2L * row + 1));
             }
         }
 
@@ -112,10 +110,10 @@ interface FrameAccumulator {
     }
 
     /** SUM of REAL or DOUBLE. */
-    record ApproximateSum() implements FrameAccumulator {
+    record ApproximateSum(SpillableMemory memory) implements FrameAccumulator {
         @Override
         public void add(long state, Vector column, int row) {
-            addValue(state, column.getDouble(row));
+            addValue(state, memory.readDouble(column, row));
         }
 
         @Override
@@ -139,10 +137,10 @@ interface FrameAccumulator {
     }
 
     /** POWER_SUMS. */
-    record Powers() implements FrameAccumulator {
+    record Powers(SpillableMemory memory) implements FrameAccumulator {
         @Override
         public void add(long state, Vector column, int row) {
-            PowerSums.addValue(state, column.getDouble(row));
+            PowerSums.addValue(state, memory.readDouble(column, row));
         }
 
         @Override
@@ -157,7 +155,8 @@ interface FrameAccumulator {
     }
 
     /** The functions that select one value. The state is the index of its row plus 1. */
-    record Selection(WindowCall.Function function) implements FrameAccumulator {
+    record Selection(WindowCall.Function function, SpillableMemory memory, BufferedValueOrder valueOrder)
+            implements FrameAccumulator {
         @Override
         public void add(long state, Vector column, int row) {
             if (getRow(state) < 0 || isPreferred(column, row, getRow(state))) {
@@ -175,21 +174,20 @@ interface FrameAccumulator {
         @Override
         public void writeResult(long state, Vector column, ResultColumn results, int index) {
             if (getRow(state) >= 0) {
-                results.copyValue(index, column, getRow(state));
+                results.copyValue(index, column, getRow(state), memory);
             }
         }
 
         private boolean isPreferred(Vector column, int row, int selectedRow) {
             return switch (function) {
-                case MIN -> RowOrder.compareValuesTotally(column, row, column, selectedRow) < 0;
-                case MAX -> RowOrder.compareValuesTotally(column, row, column, selectedRow) > 0;
+                case MIN -> valueOrder.compareValuesTotally(column, row, selectedRow) < 0;
+                case MAX -> valueOrder.compareValuesTotally(column, row, selectedRow) > 0;
                 case FIRST_NON_NULL -> row < selectedRow;
                 default -> row > selectedRow;
             };
         }
 
-        @Override
-        public int getRow(long state) {
+        private static int getRow(long state) {
             return (int) getLong(state) - 1;
         }
     }

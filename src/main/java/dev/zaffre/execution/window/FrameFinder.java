@@ -1,7 +1,6 @@
 package dev.zaffre.execution.window;
 
 import dev.zaffre.columnar.Vector;
-import dev.zaffre.execution.sort.RowOrder;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.plan.WindowFrame;
 import java.util.List;
@@ -11,11 +10,13 @@ final class FrameFinder {
     private final WindowFrame frame;
     private final List<SortKey> order;
     private final RowRanges frames;
+    private final BufferedValueOrder valueOrder;
     private int lastStart;
     private int lastEnd;
 
     /** The finders of one operator share {@code frames}, which each call overwrites. */
-    FrameFinder(WindowFrame frame, List<SortKey> order, RowRanges frames) {
+    FrameFinder(WindowFrame frame, List<SortKey> order, RowRanges frames, BufferedValueOrder valueOrder) {
+        this.valueOrder = valueOrder;
         this.frames = frames;
         this.frame = frame;
         this.order = order;
@@ -61,10 +62,8 @@ final class FrameFinder {
         int row = previousBound;
         for (int index = 0; index < slice.count(); index++) {
             row = Math.max(row, slice.partitions().starts[index]);
-            slice.beginRead(values, slice.firstRow() + index);
             for (; row < slice.partitions().ends[index]; row++) {
-                slice.beginRead(keys, row);
-                if (RowOrder.compareKeys(direction, keys, row, values, slice.firstRow() + index) >= minComparison) {
+                if (valueOrder.compareKeys(direction, keys, row, values, slice.firstRow() + index) >= minComparison) {
                     break;
                 }
             }

@@ -49,8 +49,7 @@ final class PositionFunction implements WindowFunction {
         for (int index = 0; index < slice.count(); index++) {
             if (call.rowIndex() < frames.ends[index] - frames.starts[index]) {
                 int row = selectsLast ? frames.ends[index] - 1 : frames.starts[index] + (int) call.rowIndex();
-                slice.beginRead(argument, row);
-                results.copyValue(index, argument, row);
+                results.copyValue(index, argument, row, slice.memory());
             }
         }
     }

@@ -47,14 +47,15 @@ final class ResultColumn {
     }
 
     /** Sets the value at {@code row} of the flat {@code source}. A string still points into the source. */
-    void copyValue(int index, Vector source, int row) {
-        if (source.isNull(row)) {
+    void copyValue(int index, Vector source, int row, SpillableMemory memory) {
+        if (memory.isNull(source, row)) {
             return;
         }
         if (source.getWordCount() == 1) {
-            setWord(index, source.getLong(row));
+            setWord(index, memory.readLong(source.values(), row));
         } else {
-            setWordPair(index, source.getLow(row), source.getHigh(row));
+            setWordPair(
+                    index, memory.readLong(source.values(), 2L * row), memory.readLong(source.values(), 2L * row + 1));
         }
     }
 

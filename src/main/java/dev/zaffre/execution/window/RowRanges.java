@@ -34,18 +34,12 @@ final class RowRanges {
         for (int index = 0; index < count; index++) {
             if (firstRow + index == groupEnd) {
                 groupStart = groupEnd++;
-                while (groupEnd < markedRows.rowCount() && (readMark(marks, groupEnd, memory) & startBit) == 0) {
+                while (groupEnd < markedRows.rowCount() && (memory.readLong(marks, groupEnd) & startBit) == 0) {
                     groupEnd++;
                 }
             }
             starts[index] = groupStart;
             ends[index] = groupEnd;
         }
-        memory.endReads();
-    }
-
-    private static long readMark(Buffer marks, long row, SpillableMemory memory) {
-        memory.beginRead(marks.address() + Long.BYTES * row, Long.BYTES);
-        return marks.getLong(row);
     }
 }

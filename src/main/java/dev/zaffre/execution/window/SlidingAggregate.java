@@ -12,7 +12,6 @@ import dev.zaffre.plan.WindowCall;
  */
 final class SlidingAggregate implements WindowFunction {
     private static final long STATE_SIZE = FrameAccumulator.STATE_SIZE;
-    private static final int STATES_PER_WRITE = 4096;
 
     private final WindowCall call;
     private final FrameAccumulator accumulator;
@@ -34,7 +33,7 @@ final class SlidingAggregate implements WindowFunction {
         this.call = call;
         this.results = results;
         this.memory = memory;
-        accumulator = FrameAccumulator.create(call);
+        accumulator = FrameAccumulator.create(call, memory);
         runningState = memory.allocate(2 * STATE_SIZE).address();
         mergedState = runningState + STATE_SIZE;
     }
@@ -46,7 +45,6 @@ final class SlidingAggregate implements WindowFunction {
         if (slice.firstRow() == 0) {
             restartAt(0);
         }
-        beginStateRead(runningState, argument);
         for (int index = 0; index < slice.count(); index++) {
             accumulator.writeResult(
                     aggregateFrame(argument, frames.starts[index], frames.ends[index]), argument, results, index);
@@ -69,7 +67,6 @@ final class SlidingAggregate implements WindowFunction {
             return runningState;
         }
         long suffixState = suffixStates.address() + (splitRow - start) * STATE_SIZE;
-        beginStateRead(suffixState, argument);
         copyState(suffixState, mergedState);
         accumulator.merge(mergedState, runningState, argument);
         return mergedState;
@@ -82,33 +79,14 @@ final class SlidingAggregate implements WindowFunction {
             suffixStates = memory.allocate(Math.max(size, 2 * suffixStates.size()));
         }
         clearState(mergedState);
-        for (int count = 0; count < end - start; count += STATES_PER_WRITE) {
-            Buffer states = suffixStates.slice(
-                    (count + 1) * STATE_SIZE, Math.min(STATES_PER_WRITE, end - start - count) * STATE_SIZE);
-            int lastRow = end - 1 - count;
-            memory.writeRange(states, () -> writeSuffixes(argument, lastRow, states));
-        }
-    }
-
-    /** Adds the rows from {@code lastRow} down to {@link #mergedState}, and fills {@code states} with a copy after each. */
-    private void writeSuffixes(Vector argument, int lastRow, Buffer states) {
-        for (int index = 0; index * STATE_SIZE < states.size(); index++) {
-            addRow(mergedState, argument, lastRow - index);
-            copyState(mergedState, states.address() + index * STATE_SIZE);
-        }
-    }
-
-    private void beginStateRead(long state, Vector argument) {
-        memory.beginRead(state, STATE_SIZE);
-        int row = memory.hasFiles() ? accumulator.getRow(state) : -1;
-        if (row >= 0) {
-            memory.beginRowReads(argument, row, 1);
+        for (int count = 1; count <= end - start; count++) {
+            addRow(mergedState, argument, end - count);
+            copyState(mergedState, suffixStates.address() + count * STATE_SIZE);
         }
     }
 
     private void addRow(long state, Vector argument, int row) {
-        memory.beginRowReads(argument, row, 1);
-        if (!argument.isNull(row)) {
+        if (!memory.isNull(argument, row)) {
             accumulator.add(state, argument, row);
         }
     }
@@ -125,7 +103,11 @@ final class SlidingAggregate implements WindowFunction {
         }
     }
 
-    private static void copyState(long sourceState, long targetState) {
+    private void copyState(long sourceState, long targetState) {
+        if (memory.hasFiles()) {
+            memory.copyBytes(sourceState, targetState, STATE_SIZE);
+            return;
+        }
         for (int offset = 0; offset < STATE_SIZE; offset += Long.BYTES) {
             NativeMemory.setLong(targetState + offset, NativeMemory.getLong(sourceState + offset));
         }

@@ -62,9 +62,9 @@ final class SlidingExactSums implements WindowFunction {
 
     private void addRow(WindowSlice slice, int row, int sign) {
         Vector argument = slice.getColumn(call.argument());
-        slice.beginRead(argument, row);
-        if (!argument.isNull(row)) {
-            ExactDoubleSum.addPowers(states.address(), sumCount, argument.getDouble(row), sign, allocator);
+        if (!slice.memory().isNull(argument, row)) {
+            ExactDoubleSum.addPowers(
+                    states.address(), sumCount, slice.memory().readDouble(argument, row), sign, allocator);
         }
     }
 }

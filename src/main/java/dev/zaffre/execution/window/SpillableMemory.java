@@ -1,12 +1,18 @@
 package dev.zaffre.execution.window;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.BlockCache;
+import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.memory.SpillSpace;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -15,27 +21,25 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates buffers in an operator's memory while that has room, and otherwise in mapped temporary files. To verify those, each
- * write goes through {@link #writeRange}, and each read lies between {@link #beginRead} and {@link #endReads}.
+ * Allocates buffers in an operator's memory while that has room, and otherwise in mapped temporary files. Those are
+ * verified, so while there are files, each access to a buffer must go through a method of this class.
  */
 final class SpillableMemory implements AutoCloseable {
     /** A smaller buffer is never a file, so its allocation does not block. */
     static final int MIN_FILE_SIZE = 256 << 10;
 
-    private static final int COPY_STEP_SIZE = 256 << 10;
+    /** Above the count of positions that one function reads in turns: the values, NULL flags and strings of three rows, and a state. */
+    private static final int CACHED_BLOCK_COUNT = 16;
 
     private final MemoryContext memory;
     private final SpillSpace.Account spillAccount;
     private final NavigableMap<Long, MappedBuffer> mappings = new TreeMap<>();
-    private final List<MappedBuffer> readMappings = new ArrayList<>();
+    private final BlockCache cache = new BlockCache(CACHED_BLOCK_COUNT, this::findChecksums);
     private long reservedBytes;
 
     SpillableMemory(OperatorContext context) {
@@ -68,13 +72,7 @@ final class SpillableMemory implements AutoCloseable {
     /** Frees {@code buffer}, and returns one of {@code size} bytes that starts with its content. */
     Buffer grow(Buffer buffer, long size) {
         Buffer grown = allocate(size);
-        for (long offset = 0; offset < buffer.size(); offset += COPY_STEP_SIZE) {
-            Buffer source = buffer.slice(offset, Math.min(COPY_STEP_SIZE, buffer.size() - offset));
-            Buffer target = grown.slice(offset, source.size());
-            beginRead(source.address(), source.size());
-            writeRange(target, () -> source.copyTo(0, target, 0, source.size()));
-            endReads();
-        }
+        copyBytes(buffer.address(), grown.address(), buffer.size());
         free(buffer);
         return grown;
     }
@@ -83,46 +81,65 @@ final class SpillableMemory implements AutoCloseable {
         return !mappings.isEmpty();
     }
 
-    /** Runs {@code writer}, which may change {@code target} and its padding. */
-    void writeRange(Buffer target, Runnable writer) {
-        MappedBuffer mapping = findMapping(target.address());
-        if (mapping == null) {
-            writer.run();
+    void copyBytes(long sourceAddress, long targetAddress, long byteCount) {
+        if (hasFiles()) {
+            cache.copyBytes(sourceAddress, targetAddress, byteCount);
         } else {
-            mapping.writeRange(target, writer);
+            NativeMemory.copy(sourceAddress, targetAddress, byteCount);
         }
     }
 
-    /** Verifies {@code size} bytes at {@code address}, if they are in a file. What is read from them is valid after {@link #endReads}. */
-    void beginRead(long address, long size) {
-        MappedBuffer mapping = findMapping(address);
-        if (mapping != null && size > 0) {
-            if (!mapping.hasReads()) {
-                readMappings.add(mapping);
-            }
-            mapping.beginRead(address, size);
-        }
+    long readLong(Buffer buffer, long index) {
+        return hasFiles()
+                ? cache.readLong(buffer.slice(Long.BYTES * index, Long.BYTES).address())
+                : buffer.getLong(index);
     }
 
-    /** Applies {@link #beginRead} to {@code count} rows of the flat {@code column}, from {@code firstRow} on. */
-    void beginRowReads(Vector column, int firstRow, int count) {
+    double readDouble(Vector column, int row) {
+        return Double.longBitsToDouble(readLong(column.values(), row));
+    }
+
+    boolean isNull(Vector column, int row) {
+        Buffer nulls = column.nulls();
+        return (nulls != null && hasFiles())
+                ? (byte) cache.readLong(nulls.slice(row, 1).address()) != 0
+                : column.isNull(row);
+    }
+
+    /** As {@link Strings#copyAll}. The bytes may be in files, but {@code strings} itself must not be. */
+    void copyStrings(Buffer strings, int count, long targetAddress) {
         if (!hasFiles()) {
+            Strings.copyAll(strings, count, targetAddress);
             return;
         }
-        long valueSize = (long) Long.BYTES * column.getWordCount();
-        beginRead(column.values().address() + firstRow * valueSize, count * valueSize);
-        if (column.nulls() != null) {
-            beginRead(column.nulls().address() + firstRow, count);
-        }
-        for (int row = firstRow; column.getLayout() == Layout.STRING && row < firstRow + count; row++) {
-            beginRead(column.getStringAddress(row), column.getStringLength(row));
+        long address = targetAddress;
+        for (int index = 0; index < count; index++) {
+            long length = strings.getLong(2L * index + 1);
+            cache.copyBytes(strings.getLong(2L * index), address, length);
+            strings.setLong(2L * index, address);
+            address += length;
         }
     }
 
-    /** Throws DATA_CORRUPT if any bytes have changed since their {@link #beginRead}. */
-    void endReads() {
-        readMappings.forEach(MappedBuffer::endReads);
-        readMappings.clear();
+    /** Returns the row count of {@link Batch#sliceWithin}. It reads unverified string lengths, which decide no value. */
+    int countRowsWithin(Batch rows, long maxByteCount) {
+        cache.flushBlocks();
+        return rows.sliceWithin(0, rows.rowCount(), maxByteCount).rowCount();
+    }
+
+    /** Returns a copy in {@code target} of the first {@code count} rows of the flat {@code column}. */
+    Vector copyRows(Vector column, int count, ScratchVector target) {
+        Buffer values = target.prepareValues(count);
+        copyBytes(column.values().address(), values.address(), (long) Long.BYTES * column.getWordCount() * count);
+        if (column.getLayout() == Layout.STRING) {
+            copyStrings(values, count, target.allocateStringBytes(Strings.sumLengths(values, count)));
+        }
+        Buffer nulls = null;
+        if (column.nulls() != null) {
+            nulls = target.prepareNulls(count);
+            copyBytes(column.nulls().address(), nulls.address(), count);
+        }
+        return new Vector(column.type(), values, nulls, null);
     }
 
     void free(Buffer buffer) {
@@ -131,9 +148,8 @@ final class SpillableMemory implements AutoCloseable {
             memory.free(buffer);
             return;
         }
-        try (mapping) {
-            mapping.endReads();
-        }
+        cache.discardBlocks(mapping.getChecksums());
+        mapping.close();
         spillAccount.releaseBytes(buffer.size());
         reservedBytes -= buffer.size();
     }
@@ -147,9 +163,11 @@ final class SpillableMemory implements AutoCloseable {
         reservedBytes = 0;
     }
 
-    private @Nullable MappedBuffer findMapping(long address) {
-        Map.Entry<Long, MappedBuffer> entry = hasFiles() ? mappings.floorEntry(address) : null;
-        return entry != null && entry.getValue().containsAddress(address) ? entry.getValue() : null;
+    private BlockChecksums findChecksums(long address) {
+        Map.Entry<Long, MappedBuffer> entry = mappings.floorEntry(address);
+        return entry != null && entry.getValue().getChecksums().containsAddress(address)
+                ? entry.getValue().getChecksums()
+                : BlockChecksums.NONE;
     }
 
     /** Returns the address of a new file. It is written first, because a full disk gives a mapped page no IOException. */

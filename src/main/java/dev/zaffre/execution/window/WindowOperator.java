@@ -2,6 +2,7 @@ package dev.zaffre.execution.window;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ZaffreException;
@@ -31,7 +32,7 @@ public final class WindowOperator implements Operator {
     private final RowRanges partitions = new RowRanges();
     private final RowRanges peers = new RowRanges();
     private final RowRanges sharedFrames = new RowRanges();
-    private final BatchBuilder outputCopy;
+    private final List<ScratchVector> outputCopy;
 
     /** The input rows of the incomplete partition, while the complete ones before it are emitted. */
     private @Nullable Batch remainingInput;
@@ -48,13 +49,14 @@ public final class WindowOperator implements Operator {
         this.node = node;
         this.context = context;
         memory = new SpillableMemory(context);
-        outputCopy = new BatchBuilder(node.getOutputTypes(), context.getMemory());
-        marker = new BoundaryMarker(node, context.getMemory());
+        outputCopy = ScratchVector.createAll(node.getOutputTypes(), context.getMemory());
+        BufferedValueOrder valueOrder = new BufferedValueOrder(memory);
+        marker = new BoundaryMarker(node, context.getMemory(), valueOrder);
         List<Type> markedTypes = new ArrayList<>(node.input().getOutputTypes());
         markedTypes.add(Type.BIGINT);
         buffer = new PartitionBuffer(markedTypes, context.getMemory(), memory);
         for (WindowCall call : node.calls()) {
-            frameFinders.add(new FrameFinder(call.frame(), node.order(), sharedFrames));
+            frameFinders.add(new FrameFinder(call.frame(), node.order(), sharedFrames, valueOrder));
             functions.add(WindowFunction.create(call, context.getMemory(), memory));
         }
     }
@@ -66,12 +68,7 @@ public final class WindowOperator implements Operator {
 
     @Override
     public void addInput(Batch batch) {
-        Batch earlierRows = buffer.getRows();
-        if (earlierRows.rowCount() > 0) {
-            earlierRows.columns().forEach(column -> memory.beginRowReads(column, earlierRows.rowCount() - 1, 1));
-        }
-        Batch markedRows = marker.markBoundaries(batch, earlierRows);
-        memory.endReads();
+        Batch markedRows = marker.markBoundaries(batch, buffer.getRows());
         int lastStart = BoundaryMarker.findLastPartitionStart(markedRows);
         if (lastStart < 0) {
             startAppend(markedRows);
@@ -146,14 +143,13 @@ public final class WindowOperator implements Operator {
     }
 
     private Batch copyNextRows(Batch output) {
-        Batch rows = output.sliceWithin(0, output.rowCount(), RowCursor.MAX_BYTE_COUNT);
-        int count = rows.rowCount();
-        rows.columns().forEach(column -> memory.beginRowReads(column, 0, count));
-        outputCopy.reset();
-        outputCopy.append(rows);
-        memory.endReads();
+        int count = memory.countRowsWithin(output, RowCursor.MAX_BYTE_COUNT);
+        List<Vector> columns = new ArrayList<>();
+        for (int index = 0; index < outputCopy.size(); index++) {
+            columns.add(memory.copyRows(output.getColumn(index), count, outputCopy.get(index)));
+        }
         uncopiedOutput = count < output.rowCount() ? output.slice(count, output.rowCount() - count) : null;
-        return outputCopy.build(Batch.NO_SOURCE);
+        return new Batch(count, columns);
     }
 
     private Batch evaluateNextSlice() {
@@ -169,7 +165,6 @@ public final class WindowOperator implements Operator {
         for (int index = 0; index < functions.size(); index++) {
             columns.add(
                     functions.get(index).evaluate(slice, frameFinders.get(index).findFrames(slice)));
-            memory.endReads();
         }
         emittedRowCount += count;
         return new Batch(count, columns);

@@ -12,11 +12,6 @@ import org.jspecify.annotations.Nullable;
  * holds whole partitions, are consecutive and start at 0.
  */
 record WindowSlice(Batch rows, int firstRow, int count, RowRanges partitions, RowRanges peers, SpillableMemory memory) {
-    /** Must precede each read of {@code row} of one of the columns; see {@link SpillableMemory#beginRead}. */
-    void beginRead(Vector column, int row) {
-        memory.beginRowReads(column, row, 1);
-    }
-
     Vector getColumn(@Nullable ColumnReference column) {
         return rows.getColumn(requireNonNull(column).index());
     }

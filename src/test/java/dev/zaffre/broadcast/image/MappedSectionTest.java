@@ -14,6 +14,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.testing.IntermittentDamage;
 import dev.zaffre.testing.OperatorHarness;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,24 +122,33 @@ class MappedSectionTest {
         }
     }
 
-    /** Inverts single bytes, more densely near both ends, where the small fields are. */
+    /** Damages single bytes, first constantly and then intermittently, more densely near both ends, where the small fields are. */
     private static void assertDamageIsDetected(Buffer section, Supplier<long[]> reader) {
         long[] expected = reader.get();
         int failureCount = 0;
         for (int damage = 0; damage < DAMAGE_COUNT; damage++) {
             long offset = (long) (section.size() * (1 - Math.cos(Math.PI * damage / DAMAGE_COUNT)) / 2);
             section.setByte(offset, (byte) ~section.getByte(offset));
-            try {
-                assertThat(Arrays.mismatch(reader.get(), expected))
-                        .as("first wrong element after damage at offset %d", offset)
-                        .isNegative();
-            } catch (ZaffreException e) {
-                assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT);
-                failureCount++;
-            }
+            failureCount += tryReadExpectedValues(reader, expected, offset) ? 0 : 1;
             section.setByte(offset, (byte) ~section.getByte(offset));
+            try (var _ = new IntermittentDamage(section.address() + offset)) {
+                var _ = tryReadExpectedValues(reader, expected, offset);
+            }
         }
         assertThat(failureCount).isPositive();
+    }
+
+    /** Returns false if {@code reader} throws DATA_CORRUPT. */
+    private static boolean tryReadExpectedValues(Supplier<long[]> reader, long[] expected, long damagedOffset) {
+        try {
+            assertThat(Arrays.mismatch(reader.get(), expected))
+                    .as("first wrong element after damage at offset %d", damagedOffset)
+                    .isNegative();
+            return true;
+        } catch (ZaffreException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT);
+            return false;
+        }
     }
 
     private Batch createBatch(Type type, IntFunction<Object> getValue) {

@@ -1,34 +1,38 @@
 package dev.zaffre.execution.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.execution.spill.SpillHarness;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.plan.WindowCall;
 import dev.zaffre.plan.WindowFrame;
+import dev.zaffre.testing.IntermittentDamage;
 import dev.zaffre.testing.MappedFiles;
 import dev.zaffre.testing.OperatorHarness;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of a file's mapping has the effect of a reclaimed page that the disk reads back wrong. */
 class MappedWindowTest {
@@ -81,19 +85,96 @@ class MappedWindowTest {
     }
 
     @Test
-    @ExpectedToFail("A read and the verifications before and after it are separate accesses to the page")
-    void aPageThatIsWrongOnlyDuringItsReadIsDetected() {
-        try (OperatorHarness harness = SpillHarness.createStarvedHarness(BATCH_SIZE, directory);
-                SpillableMemory memory = new SpillableMemory(new OperatorContext(harness.getFragment()))) {
-            Buffer file = memory.allocate(16L * SpillableMemory.MIN_FILE_SIZE);
-            assertThat(memory.hasFiles()).isTrue();
-            memory.beginRead(file.address(), Long.BYTES);
-            file.setLong(0, 1);
-            long value = file.getLong(0);
-            file.setLong(0, 0);
+    void pageThatIsWrongOnlyAtTimesGivesNoWrongRow() {
+        List<Type> types = List.of(Type.BIGINT);
+        PlanNode.Window node = new PlanNode.Window(
+                new PlanNode.RemoteSource(List.of(0), types), List.of(), List.of(), List.of(0), List.of());
+        try (OperatorHarness harness = SpillHarness.createStarvedHarness(BATCH_SIZE, directory)) {
+            Buffer zeros = harness.getFragment().memory().allocateZeroed((long) Long.BYTES * BATCH_SIZE);
+            Batch input = new Batch(BATCH_SIZE, List.of(new Vector(Type.BIGINT, zeros, null, null)));
+            for (int run = 0; run < 100; run++) {
+                OperatorContext context = new OperatorContext(harness.getFragment());
+                WindowOperator operator = new WindowOperator(node, context);
+                try (MemoryContext memory = context.getMemory()) {
+                    memory.addExternalBytes(1 << 20);
+                    for (int row = 0; row < ROW_COUNT; row += BATCH_SIZE) {
+                        operator.addInput(input);
+                        SpillHarness.await(operator.getBlocker());
+                    }
+                    operator.finishInput();
+                    List<Long> files = MappedFiles.listAddresses(directory);
+                    assertOutputIsIntact(operator, files.get(run % files.size()) + (200 << 10), zeros);
+                } finally {
+                    operator.close();
+                }
+            }
+        }
+    }
 
-            assertThatThrownBy(memory::endReads, "the value %d was read instead of 0", value)
-                    .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPT);
+    @ParameterizedTest
+    @CsvSource({
+        "SUM, 1",
+        "POWER_SUMS, 1",
+        "EXACT_SUM, 1",
+        "MIN, 1",
+        "SUM, 2",
+        "MAX, 2",
+        "MIN, 3",
+        "MAX, 3",
+        "LAST_NON_NULL, 3",
+        "LAST_VALUE, 3",
+        "CONCATENATE, 4"
+    })
+    void filesGiveTheRowsOfMemory(WindowCall.Function function, int argumentIndex) {
+        List<Type> types = List.of(Type.VARCHAR, Type.DOUBLE, Type.decimal(38, 0), Type.VARCHAR, Type.VARCHAR);
+        Random random = new Random(1);
+        List<List<Object>> rows = IntStream.range(0, ROW_COUNT)
+                .mapToObj(row -> Arrays.<Object>asList(
+                        "p".repeat(300) + row / 17_000,
+                        row % 7 == 0 ? null : random.nextDouble(),
+                        row % 5 == 0
+                                ? null
+                                : BigDecimal.valueOf(random.nextLong()).movePointRight(5),
+                        row % 3 == 0 ? null : "s".repeat(random.nextInt(250, 260)) + random.nextInt(100),
+                        row % 3 == 0 ? null : "the text of row " + row))
+                .toList();
+        Type type = switch (function) {
+            case EXACT_SUM, POWER_SUMS -> Type.VARBINARY;
+            default -> types.get(argumentIndex);
+        };
+        WindowFrame frame = new WindowFrame(
+                new WindowFrame.Bound(WindowFrame.Kind.ROW, -9000, null, null),
+                new WindowFrame.Bound(WindowFrame.Kind.ROW, 3, null, null));
+        PlanNode.Window node = new PlanNode.Window(
+                new PlanNode.RemoteSource(List.of(0), types),
+                List.of(0),
+                List.of(),
+                List.of(argumentIndex),
+                List.of(new WindowCall(
+                        function, new ColumnReference(argumentIndex, types.get(argumentIndex)), frame, 0, type)));
+        OperatorFactory[] factories = {
+            OperatorHarness.createSource(types, rows), context -> new WindowOperator(node, context)
+        };
+        try (OperatorHarness starved = SpillHarness.createStarvedHarness(1000, directory);
+                OperatorHarness unlimited = new OperatorHarness(1000)) {
+            assertThat(hashRows(starved.run(factories))).isEqualTo(hashRows(unlimited.run(factories)));
+        }
+    }
+
+    private static int hashRows(List<List<Object>> rows) {
+        return Arrays.deepHashCode(rows.stream().map(List::toArray).toArray());
+    }
+
+    private static void assertOutputIsIntact(WindowOperator operator, long damagedAddress, Buffer expected) {
+        try (var _ = new IntermittentDamage(damagedAddress)) {
+            while (!operator.isFinished()) {
+                Buffer values = operator.getOutput().getColumn(0).values().slice(0, expected.size());
+                assertThat(values.asSegment().mismatch(expected.asSegment()))
+                        .as("first wrong byte")
+                        .isNegative();
+            }
+        } catch (ZaffreException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT);
         }
     }
 
