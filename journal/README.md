@@ -58,6 +58,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A new voter had no manifests until its repair ended](new-voter-lacked-manifests.md)
 - [A node with a failed or full disk kept its files and its vote](failed-disk-stays-healthy.md)
 - [A node's warm-up blocked table changes](warm-up-blocked-changes.md)
+- [A page that was misread only once went unnoticed](misread-page-before-verification.md)
 - [A parameter lost its offset beside a computed instant](instants-in-every-expression.md)
 - [A parameter lost its offset beside an instant of a derived table](instant-of-derived-table.md)
 - [A partitioned join after a top-N lost its order](top-n-order-after-partitioned-join.md)
@@ -106,6 +107,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A takeover by a distant Redis replica went unnoticed](takeover-by-distant-redis-replica.md)
 - [A takeover by a restarted Redis replica went unnoticed](takeover-by-restarted-redis-replica.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
+- [A test freed memory during a read](test-freed-memory-during-a-read.md)
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)
 - [A truncated page looked complete](truncated-http-pages.md)
 - [A voter of a tested backup stopped the running cluster](voter-of-a-copy-stopped-statements.md)

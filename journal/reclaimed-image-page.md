@@ -35,9 +35,7 @@ another thread has faulted in. A `userfaultfd` handler in Java would deadlock wi
 
 **Limit.** A read and its verification are separate accesses within one batch. A fault is missed only if the kernel reclaims the page
 between them, just after its use, and the disk returns the wrong bytes once and the right ones next.
-`MappedWindowTest.aPageThatIsWrongOnlyDuringItsReadIsDetected` shows it, and is expected to fail. No further verification of the mapping
-can close the gap, because each is another access. Every reader would have to use a verified copy of its block, which for windows and hash
-tables means a buffer cache in place of the mappings. That is possible, and was not attempted.
+[Verified copies of the blocks](misread-page-before-verification.md) have since closed this gap.
 
 **Cost.** On three shared cores, a join of 4M rows with a mapped image of 2M took 1.8 s instead of 0.18 s, and a window over 4M rows
 in files 2.2 to 3.8 s instead of 1.6 to 3.2 s. Sections above 16 MB are encoded twice. The checksums take 1.6% of a mapped section and
