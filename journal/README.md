@@ -268,3 +268,14 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [pgjdbc's timestamps were shifted by the JVM's offset](pgjdbc-timestamp-offset.md)
 - [asyncpg truncated a fraction beside EXTRACT](fraction-truncated-beside-extract.md)
 - [`$1 BETWEEN column AND $2` compared the parameters as text](parameter-bound-compared-as-text.md)
+- [One disk of a backup that the previous release had started replaced the catalog](backup-of-previous-release-replaced-catalog.md)
+- [Python refused the documented certificate authority](documented-ca-refused-by-python.md)
+- [A CASE without an alias had another name than in PostgreSQL](name-of-case.md)
+- [ON resolved names to the tables before a comma](on-saw-tables-before-a-comma.md)
+- [`[[:print:]]` and `[[:graph:]]` knew only ASCII](printable-classes-were-ascii.md)
+- [`N/?A|[Nn]one` did not match `none`](regex-alternatives-lost-case.md)
+- [The parsing of a long pattern ignored cancellation](regex-parser-ignored-cancellation.md)
+- [A join to a long series compared every pair of rows](series-join-was-a-product.md)
+- [Subtotals lost a label that was spelled differently from its key](two-spellings-of-a-group-key.md)
+- [A worker of an undone upgrade replaced the catalog on separate machines](undone-upgrade-on-separate-machines.md)
+- [The catalog hid a WITH query, and regclass missed capital letters](with-query-named-like-catalog.md)

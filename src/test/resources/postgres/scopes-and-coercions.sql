@@ -39,3 +39,19 @@ SELECT k, count(*) OVER w FROM numbers WINDOW w AS (PARTITION BY v, k > (SELECT 
 
 -- Spaces around the separators of a date
 SELECT to_date('2024 - 05 - 03', 'YYYY-MM-DD')::text, to_date('05 Jan, 2024', 'DD Mon YYYY')::text, to_date('2024-05', 'YYYY--MM')::text
+
+-- CASE has the name of its ELSE
+SELECT CASE WHEN k = 1 THEN 99 ELSE k END FROM numbers WHERE k IS NOT NULL ORDER BY k DESC LIMIT 1
+SELECT k FROM numbers WHERE k IN (SELECT k FROM (SELECT CASE WHEN k > 1 THEN 1 ELSE k::int END FROM numbers) t)
+SELECT t.abs, t."case" FROM (SELECT CASE WHEN k > 1 THEN 1 ELSE abs(k) END, CASE WHEN k > 1 THEN 1 ELSE 2::int END FROM numbers) t
+
+-- Two spellings of a key of grouping sets
+SELECT date(DATE '2024-01-01' + k::int)::text, count(*) FROM numbers GROUP BY ROLLUP((DATE '2024-01-01' + k::int)::date, k)
+SELECT extract(day FROM DATE '2024-01-01' + k::int)::int, count(*) FROM numbers GROUP BY ROLLUP(extract('day' FROM DATE '2024-01-01' + k::int), k)
+
+-- ON does not see the tables before a comma
+SELECT k, (SELECT count(*) FROM (SELECT 1 AS k) r, pairs a JOIN (SELECT y AS j FROM pairs) b ON j <= k) FROM numbers
+SELECT count(*), count(j) FROM numbers a, numbers b CROSS JOIN (SELECT 2 AS i) d LEFT JOIN (SELECT 1 AS j) c ON j = k
+
+-- Printable characters outside ASCII
+SELECT regexp_replace('Zürich €' || chr(7), '[^[:print:]]', '', 'g'), regexp_replace('Zürich €', '[^[:graph:]]', '', 'gi')

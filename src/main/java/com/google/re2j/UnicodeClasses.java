@@ -11,6 +11,10 @@ final class UnicodeClasses {
 
     static void replaceAsciiClasses() {
         IntPredicate isAlphanumeric = codePoint -> Character.isAlphabetic(codePoint) || Character.isDigit(codePoint);
+        IntPredicate isPrintable = codePoint -> Character.isDefined(codePoint)
+                && !Character.isISOControl(codePoint)
+                && codePoint != 0x2028
+                && codePoint != 0x2029;
         int[] word = listRanges(isAlphanumeric.or(codePoint -> codePoint == '_'));
         // Java also counts the ASCII separators from 0x1C to 0x1F.
         int[] space =
@@ -22,6 +26,8 @@ final class UnicodeClasses {
                         "alnum", listRanges(isAlphanumeric),
                         "upper", listRanges(Character::isUpperCase),
                         "lower", listRanges(Character::isLowerCase),
+                        "print", listRanges(isPrintable),
+                        "graph", listRanges(isPrintable.and(codePoint -> !Character.isWhitespace(codePoint))),
                         "word", word,
                         "space", space)
                 .forEach((name, ranges) ->

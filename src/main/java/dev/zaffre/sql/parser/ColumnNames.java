@@ -33,6 +33,11 @@ final class ColumnNames {
 
     /** Returns the name of a normalized select item that has no alias. */
     static String deriveName(SqlNode expression) {
+        return deriveName(expression, true);
+    }
+
+    /** A cast or CASE has the name of its value; if that has none and it {@code isOutermost}, that of its type or "case". */
+    private static String deriveName(SqlNode expression, boolean isOutermost) {
         if (expression instanceof SqlIdentifier identifier) {
             return identifier.names.getLast();
         }
@@ -49,16 +54,21 @@ final class ColumnNames {
             return deriveName(call.operand(0));
         }
         return switch (Operation.find(call.getOperator())) {
-            case Operation.Cast cast -> {
-                String operandName = deriveName(call.operand(0));
-                yield operandName.equals(ANONYMOUS) ? cast.target().name() : operandName;
-            }
+            case Operation.Cast cast ->
+                deriveLastOperandName(call, isOutermost ? cast.target().name() : ANONYMOUS);
+            case Operation.Named named
+            when named.name().equals("case") -> deriveLastOperandName(call, isOutermost ? "case" : ANONYMOUS);
             case Operation.Aggregate aggregate -> aggregate.name();
             case Operation.Window window -> window.definition().name();
             case Operation.Named named
             when !OPERATOR_NAME.matcher(named.name()).matches() -> named.name().replace(" from", "");
             case null, default -> ANONYMOUS;
         };
+    }
+
+    private static String deriveLastOperandName(SqlCall call, String defaultName) {
+        String name = deriveName(call.operand(call.operandCount() - 1), false);
+        return name.equals(ANONYMOUS) ? defaultName : name;
     }
 
     /** Returns the aliases of the items of {@code select}, as {@link #createAlias} takes them. */

@@ -353,7 +353,8 @@ final class DialectRewriter {
         emitName(word.is("trim") ? readTrimFunctionName() : word.text(), word);
         emit("(", word);
         if (word.is("extract") && peek(0).kind() == Token.Kind.WORD) {
-            emitPlaceholder(tokens.get(index++));
+            Token field = tokens.get(index++);
+            emitPlaceholder(new Token(Token.Kind.STRING, field.text(), field.position()));
         }
         return true;
     }

@@ -267,6 +267,14 @@ final class ExpressionNormalizer {
                     call.operandCount() == 3 ? call.operand(2) : SqlLiteral.createNull(call.getParserPosition());
             return createCall("case", call, normalizeAll(List.of(call.operand(0), call.operand(1), otherwise)));
         }
+        if (name.equals("date") && call.operandCount() == 1) {
+            // With the name of the cast, it matches a group key of that spelling.
+            int lineNumber = RewrittenSql.getLineNumber(call);
+            String castName = OpaqueFunction.createCast(new TypeName(name, List.of()), lineNumber)
+                    .getName();
+            return new OpaqueFunction(castName, new Operation.Named(name, lineNumber))
+                    .createCall(call.getParserPosition(), normalizeAll(call.getOperandList()));
+        }
         if (name.equals("random")) {
             // Calcite would merge calls that have the same name.
             int lineNumber = RewrittenSql.getLineNumber(call);

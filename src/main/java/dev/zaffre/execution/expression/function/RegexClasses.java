@@ -11,8 +11,8 @@ import java.util.Set;
  */
 final class RegexClasses {
     /** The parser copies the table of a Unicode class, and folds the case of a range one code point at a time. */
-    private static final Pattern WIDE_CLASS =
-            Pattern.compile("\\\\[pPwW]|\\[:\\^?(?:alpha|alnum|word|upper|lower):]|-(?:[^\\x00-\\x{7ff}]|\\\\x\\{)");
+    private static final Pattern WIDE_CLASS = Pattern.compile(
+            "\\\\[pPwW]|\\[:\\^?(?:alpha|alnum|word|upper|lower|print|graph):]|-(?:[^\\x00-\\x{7ff}]|\\\\x\\{)");
 
     /**
      * A quotation, a bracket expression, an escape, a bar, or the flags of a group. Terminators are optional, so that no text
@@ -24,7 +24,8 @@ final class RegexClasses {
 
     private static final Pattern MEMBER = Pattern.compile("(?s)\\[:\\^?[a-z]+:]|\\\\.");
     private static final Pattern LARGE_MEMBER = Pattern.compile("\\\\[dDpPsSwW]|:]|0-9|a-z|A-Z");
-    private static final Set<String> CLASSES_WITH_ALL_LETTERS = Set.of("\\w", "[:alpha:]", "[:alnum:]", "[:word:]");
+    private static final Set<String> CLASSES_WITH_ALL_LETTERS =
+            Set.of("\\w", "[:alpha:]", "[:alnum:]", "[:word:]", "[:print:]", "[:graph:]");
     private static final Pattern CLASS_WITHOUT_LETTERS = Pattern.compile("\\\\W|\\[\\^?(?:\\\\[Wds]|0-9|[ _.,'])+-?]");
 
     /** Merged alternatives match faster, and this many are merged in milliseconds. */

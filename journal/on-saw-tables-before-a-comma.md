@@ -1,0 +1,11 @@
+# ON resolved names to the tables before a comma
+
+**Found by** an independent comparison of queries with PostgreSQL. In `FROM r, a JOIN b ON ...`, a name bound to `r` instead of the outer query, or
+was refused as ambiguous.
+
+**Cause.** Calcite parses that as `(r, a) JOIN b`, which was corrected only for joins whose rows depend on it.
+
+**Fix.** It is corrected for every join, unless its condition names such a table, which PostgreSQL refuses and which keeps working. An unqualified
+column of such a table is now refused too.
+
+**Test.** `postgres/scopes-and-coercions.sql`, under "ON does not see the tables before a comma".
