@@ -41,7 +41,7 @@ final class LookupColumns {
         return expression != null && Expressions.findColumns(expression).intersects(columns);
     }
 
-    private static <T> BitSet findIndexes(List<T> elements, Predicate<T> predicate) {
+    static <T> BitSet findIndexes(List<T> elements, Predicate<T> predicate) {
         BitSet indexes = new BitSet();
         IntStream.range(0, elements.size())
                 .filter(index -> predicate.test(elements.get(index)))

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ final class ResultSequences {
     enum Matching {
         /** They are its first rows. */
         POSITION,
-        /** {@link SpooledRows} recognizes them, and {@link RepeatableValues} proves that all of them recur. */
+        /** {@link SpooledRows} recognizes them, and {@link RepeatableValues} proves that all of them recur, or {@link LookupInputs} that they need not. */
         FINGERPRINT,
         /** Without that proof, an attempt that adds no row first shows that they recur. */
         VERIFIED_FINGERPRINT
@@ -59,6 +60,8 @@ final class ResultSequences {
 
     /** Lookups are read-committed, so a row that its position identifies may recur with other lookup values. */
     private final BitSet unhashedColumns = new BitSet();
+
+    private boolean mayOmitSpooledRows;
 
     ResultSequences(QueryPlan plan) {
         this.plan = plan;
@@ -87,7 +90,16 @@ final class ResultSequences {
         if (columnsByInput.size() == inputs.size()) {
             columnsByInput.forEach(unhashedColumns::or);
             inputs.forEach(input -> repeatableFragmentIds.set(input.id()));
+        } else if (inputs.size() == 1) {
+            Optional<BitSet> columns = LookupInputs.findDependentColumns(inputs.getFirst());
+            columns.ifPresent(unhashedColumns::or);
+            mayOmitSpooledRows = columns.isPresent();
         }
+    }
+
+    /** Returns whether changed lookup rows may rightly keep spooled rows out of an attempt that matches fingerprints. */
+    boolean mayOmitSpooledRows() {
+        return mayOmitSpooledRows;
     }
 
     private void classifyInput(Fragment input) {
@@ -141,6 +153,9 @@ final class ResultSequences {
     Matching getMatching(int sequence) {
         int fragmentId = ResultSources.getFragmentId(sequence);
         boolean hasSplitOrder = splitOrderFragmentIds.get(fragmentId);
+        if (mayOmitSpooledRows) {
+            return Matching.FINGERPRINT;
+        }
         if (repeatableFragmentIds.get(fragmentId)) {
             return hasSplitOrder && hasOnlyTableImages ? Matching.POSITION : Matching.FINGERPRINT;
         }

@@ -230,7 +230,7 @@ final class SpoolTarget implements ResultTarget {
             try (MemoryContext scratch = memory.createChild()) {
                 Supplier<Batch> rows = Suppliers.memoize(() -> decodeFrame(frame, scratch));
                 if (dropCount > 0 && hasFingerprints(sequence) && spooledRows.canMatchRows()) {
-                    BitSet matches = spooledRows.matchRows(sequence, rows.get());
+                    BitSet matches = spooledRows.matchRows(sequence, selectHashedColumns(rows.get()));
                     int repeatedCount = matches.cardinality();
                     isVerifying |= repeatedCount < Math.min(tag.rowCount(), dropCount)
                             && sequences.getMatching(sequence) == Matching.VERIFIED_FINGERPRINT
@@ -258,7 +258,8 @@ final class SpoolTarget implements ResultTarget {
                 Group group = entry.getKey();
                 long rowCount = entry.getValue().getRowCount();
                 // An attempt that satisfies the limit may have taken its rows from other sequences.
-                if (rowCount < group.endOffset() || !(hasUnchangedImages() || canResume())) {
+                boolean satisfiesLimit = rowCount >= group.endOffset() && (hasUnchangedImages() || canResume());
+                if (!satisfiesLimit && !(sequences.mayOmitSpooledRows() && spooledRows.canMatchRows())) {
                     entry.getValue().checkAllDropped();
                 }
                 expectedCount += Math.clamp(rowCount, group.startOffset(), group.endOffset()) - group.startOffset();
@@ -348,13 +349,23 @@ final class SpoolTarget implements ResultTarget {
                 return;
             }
             try {
-                spooledRows.addRows(sequence, rows, spillDirectory);
+                spooledRows.addRows(sequence, () -> selectHashedColumns(rows.get()), spillDirectory);
             } catch (ZaffreException e) {
                 if (e.getCode() != ErrorCode.MEMORY_LIMIT_EXCEEDED && canResume()) {
                     throw e;
                 }
                 spooledRows.discardFingerprints();
             }
+        }
+
+        private Batch selectHashedColumns(Batch rows) {
+            List<Integer> unhashedColumns = sequences.listUnhashedColumns();
+            return new Batch(
+                    rows.rowCount(),
+                    IntStream.range(0, rows.columns().size())
+                            .filter(index -> !unhashedColumns.contains(index))
+                            .mapToObj(rows::getColumn)
+                            .toList());
         }
 
         private Batch decodeFrame(Buffer frame, MemoryContext scratch) {

@@ -400,6 +400,26 @@ class SpoolTargetTest {
         assertThat(writer.values).containsExactly(1L, 2L, 30L);
     }
 
+    @Property(tries = 4)
+    void anExportThatLookupsFilterResumesIfItHasAllTheirInputs(@ForAll boolean hasKey, @ForAll boolean omitsOperand) {
+        SpoolTarget target = createTarget(
+                "SELECT s.%s FROM sales s JOIN customer_profile c ON c.customer_id = s.customer_id WHERE length(segment) > %s"
+                        .formatted(hasKey ? "customer_id" : "sale_id", omitsOperand ? "store_id" : "3"));
+        int sourceId = ResultSources.createSourceId(0, 0);
+        writeFrame(openSink(target), sourceId, List.of(1L, 2L, 4L), false);
+        writer.hasDelivered = true;
+        target.prepareRetry();
+        FrameSink sink = openSink(target);
+
+        Throwable failure = catchThrowable(() -> {
+            writeFrame(sink, sourceId, List.of(2L, 3L, 4L, 2L, 5L), true);
+            sink.finish(SplitCoverage.NONE);
+        });
+
+        assertThat(writer.finished).isEqualTo(hasKey && !omitsOperand).isNotEqualTo(failure instanceof FinalFailure);
+        assertThat(writer.values).isEqualTo(List.of(1L, 2L, 4L, 3L, 2L, 5L).subList(0, writer.finished ? 6 : 3));
+    }
+
     @Example
     void anExportThatLookupsFilterIsNotSuspended() {
         MemoryShortage shortage = new MemoryShortage();
