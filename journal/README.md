@@ -211,6 +211,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Results described as timestamptz shifted dates and local times](zoned-results-with-local-fields.md)
 - [Damaged fingerprints gave silent duplicates](damaged-fingerprints-gave-duplicates.md)
 - [Results over a series or a full join did not resume](series-and-full-joins-did-not-resume.md)
+- [Sorts over nested limits and limited outer joins did not resume](nested-limits-and-outer-joins-did-not-resume.md)
+- [Changed lookup rows failed a filtered export](changed-lookups-failed-filtered-exports.md)
+- [A damaged table of fingerprints looped forever](damaged-fingerprints-looped-forever.md)
 - [Resumption depended on the order of rows](resumption-depended-on-row-order.md)
 - [Rewriting a long catalog query allocated too much](catalog-query-allocation.md)
 - [Signed zeros duplicated the rows of a resumed window](signed-zeros-duplicated-resumed-rows.md)
