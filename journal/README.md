@@ -29,6 +29,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A compaction during a rack's outage moved old rows into one rack](compaction-left-rows-in-one-rack.md)
 - [A comparison with the clock converted text, and missed other spellings](clock-comparison-spellings.md)
 - [A coordinator's stalled disk went unnoticed](coordinator-disk-stall.md)
+- [A coordinator's stalled disk blocked results](stalled-disk-blocked-results.md)
 - [A damaged copy stayed in service after a repair had failed on it](damaged-repair-source.md)
 - [A deleted `images/` failed joins until a restart](deleted-scratch-directory.md)
 - [A dimension that returned to an earlier version had no images](dimension-rollback-had-no-images.md)

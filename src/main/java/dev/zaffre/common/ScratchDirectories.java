@@ -24,11 +24,16 @@ public final class ScratchDirectories {
         STALL_CONDITIONS.remove(nodeDirectory);
     }
 
-    /** Throws if a write to {@code directory} is known to block. */
-    public static void requireResponsiveDisk(Path directory) throws IOException {
-        if (STALL_CONDITIONS.entrySet().stream()
+    /** Returns whether a write to {@code directory} is known to block. */
+    public static boolean isStalled(Path directory) {
+        return STALL_CONDITIONS.entrySet().stream()
                 .anyMatch(entry -> entry.getValue().getAsBoolean()
-                        && directory.toAbsolutePath().startsWith(entry.getKey()))) {
+                        && directory.toAbsolutePath().startsWith(entry.getKey()));
+    }
+
+    /** Throws if {@code directory} {@link #isStalled}. */
+    public static void requireResponsiveDisk(Path directory) throws IOException {
+        if (isStalled(directory)) {
             throw new IOException("the disk has stalled");
         }
     }

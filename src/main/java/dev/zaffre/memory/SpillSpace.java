@@ -146,6 +146,7 @@ public final class SpillSpace {
         /** Returns whether a spill that could be left out is unlikely to fail. */
         public boolean hasRoomFor(long byteCount) {
             return getUsedBytes() + byteCount <= OPTIONAL_SPILL_THRESHOLD * limit
+                    && !ScratchDirectories.isStalled(directory)
                     && byteCount <= OPTIONAL_SPILL_THRESHOLD * getAvailableDiskBytes();
         }
 

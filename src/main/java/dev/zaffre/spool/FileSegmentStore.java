@@ -26,6 +26,11 @@ final class FileSegmentStore implements SegmentStore {
     }
 
     @Override
+    public boolean isStalled() {
+        return ScratchDirectories.isStalled(directory);
+    }
+
+    @Override
     public void writeSegment(long segmentId, Buffer bytes) throws IOException {
         var _ = ScratchDirectories.restoreDirectory(directory);
         try (FileChannel file =

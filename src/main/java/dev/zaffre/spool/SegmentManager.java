@@ -57,14 +57,14 @@ final class SegmentManager {
         freeUnusedSpace(segment);
     }
 
-    /** Returns whether memory needs a disk that refuses writes, as it does when another program has filled it. */
+    /** Returns whether memory needs a disk that has stalled or refuses writes, as it does when another program has filled it. */
     boolean isDiskFull() {
-        return hasLastWriteFailed && budget.getExcessMemory() > 0;
+        return (hasLastWriteFailed || store.isStalled()) && budget.getExcessMemory() > 0;
     }
 
     /** Returns whether a write or a deletion is about to free space. */
     boolean isFreeingSpace() {
-        return deleteCount > 0 || (writeCount > 0 && !hasLastWriteFailed);
+        return (deleteCount > 0 || (writeCount > 0 && !hasLastWriteFailed)) && !store.isStalled();
     }
 
     boolean shouldSpill(boolean isMemoryAwaited) {

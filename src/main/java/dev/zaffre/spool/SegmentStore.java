@@ -7,6 +7,9 @@ import java.io.IOException;
 interface SegmentStore {
     long getFreeBytes();
 
+    /** Returns, without blocking, whether writes and deletions are known to block. */
+    boolean isStalled();
+
     /** Stores a whole segment. After a failure, nothing of it remains. */
     void writeSegment(long segmentId, Buffer bytes) throws IOException;
 

@@ -9,6 +9,8 @@ import dev.zaffre.memory.MemoryPool;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 /** A coordinator's store of query results, in memory and then on disk, with admission by reservation. Thread-safe. */
@@ -32,6 +34,10 @@ public final class Spool implements AutoCloseable {
     private final SegmentAllocator allocator;
     private final ScheduledThreadPoolExecutor ioExecutor;
 
+    /** A stalled disk can block every thread of {@link #ioExecutor}. */
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("spool-timer").daemon().factory());
+
     /** Creates a spool that owns {@code directory}, and removes the files of an earlier process from it. */
     public Spool(Path directory, Configuration configuration, Metrics metrics) {
         this(new FileSegmentStore(directory), configuration, metrics);
@@ -52,7 +58,7 @@ public final class Spool implements AutoCloseable {
         manager = new SegmentManager(lock, budget, allocator, store, ioExecutor);
         pageTimeout = configuration.get(SpoolSettings.PAGE_TIMEOUT);
         scheduler = new SpaceScheduler(budget, manager, pageTimeout);
-        Timers.scheduleRepeatedly(ioExecutor, TICK, () -> lock.update(allocator::freeIdleSpares));
+        Timers.scheduleRepeatedly(timer, TICK, () -> lock.update(allocator::freeIdleSpares));
         metrics.registerGauge(
                 "zaffre_spool_memory_bytes",
                 "Memory that holds result rows.",
@@ -98,6 +104,7 @@ public final class Spool implements AutoCloseable {
     /** Waits for the I/O in progress. Abort every result first, so that its files are deleted. */
     @Override
     public void close() {
+        timer.close();
         ioExecutor.close();
         lock.update(allocator::freeSpares);
         pool.trim();

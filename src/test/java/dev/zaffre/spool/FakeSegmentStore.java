@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -13,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class FakeSegmentStore implements SegmentStore {
     final Map<Long, byte[]> segments = new ConcurrentHashMap<>();
     volatile boolean isFull;
+    /** Writes and deletions block until it completes. */
+    volatile CompletableFuture<Boolean> stallEnd = CompletableFuture.completedFuture(true);
     /** This many reads fail next. */
     final AtomicInteger failingReadCount = new AtomicInteger();
 
@@ -22,7 +25,13 @@ final class FakeSegmentStore implements SegmentStore {
     }
 
     @Override
+    public boolean isStalled() {
+        return !stallEnd.isDone();
+    }
+
+    @Override
     public void writeSegment(long segmentId, Buffer bytes) throws IOException {
+        stallEnd.join();
         if (isFull) {
             throw new IOException("No space left on device");
         }
@@ -42,6 +51,7 @@ final class FakeSegmentStore implements SegmentStore {
 
     @Override
     public void deleteSegment(long segmentId) {
+        stallEnd.join();
         segments.remove(segmentId);
     }
 }

@@ -33,6 +33,7 @@ class SpoolTest {
 
     @AfterEach
     void closeSpool() {
+        store.stallEnd.complete(true);
         results.forEach(result -> result.abortResult(new ZaffreException(ErrorCode.CANCELLED, "The test ended")));
         spool.close();
         assertThat(spool.getUsage()).isEqualTo(new SpoolUsage(0, 0, 0));
@@ -58,6 +59,24 @@ class SpoolTest {
         result.whenSpooled().orTimeout(30, TimeUnit.SECONDS).join();
         admitResult(30 << 20);
         NumberedRows.assertRows(result, awaitPage(result, 120_000, 180_000), 0);
+    }
+
+    @Test
+    void aPageThatNeedsAStalledDiskIsRefusedAndSmallerOnesContinue() {
+        SpooledResult deleted = admitResult(0);
+        appendRows(deleted, 200_000);
+        store.stallEnd = new CompletableFuture<>();
+        // Its deletions block every I/O thread.
+        deleted.abortResult(new ZaffreException(ErrorCode.CANCELLED, "The query was deleted"));
+        SpooledResult result = admitResult(0);
+        var _ = CompletableFuture.runAsync(() -> appendRows(result, 300_000));
+
+        assertThatThrownBy(() -> awaitPage(result, 0, 200_000))
+                .cause()
+                .hasFieldOrPropertyWithValue("code", ErrorCode.PAGE_TOO_LARGE);
+        for (long offset = 0; offset < 300_000; offset += 10_000) {
+            NumberedRows.assertRows(result, awaitPage(result, offset, 10_000), 0);
+        }
     }
 
     @Test

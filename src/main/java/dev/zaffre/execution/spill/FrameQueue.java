@@ -136,7 +136,8 @@ public final class FrameQueue implements AutoCloseable {
         }
         List<Buffer> frames =
                 written.stream().map(entry -> requireNonNull(entry.bytes)).toList();
-        CompletableFuture<Boolean> outcome = channel.startWrite(frames).handle((_, failure) -> failure == null);
+        CompletableFuture<Boolean> outcome =
+                channel.startWrite(frames, /* isOptional= */ true).handle((_, failure) -> failure == null);
         transfer = new Transfer(outcome, () -> completeWrite(written, outcome.join()));
     }
 

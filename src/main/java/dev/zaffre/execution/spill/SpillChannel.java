@@ -5,21 +5,32 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.BatchDecoder;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FileChannels;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.SpillSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +38,20 @@ import org.jspecify.annotations.Nullable;
  * deleted when it is closed or the process ends. I/O runs on other threads.
  */
 public final class SpillChannel implements AutoCloseable {
+    /** How long a stalled disk may delay a write without which the query fails. */
+    private static final Duration REQUIRED_WRITE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(100);
+
     private final OperatorContext context;
     private final SpillSpace.Account account;
     private long size;
 
     @GuardedBy("this")
     private @Nullable FileChannel channel;
+
+    @GuardedBy("this")
+    private boolean isClosed;
 
     public SpillChannel(OperatorContext context) {
         this.context = context;
@@ -49,26 +68,23 @@ public final class SpillChannel implements AutoCloseable {
     }
 
     /** Appends {@code frames}, which must stay valid until the result completes. */
-    CompletableFuture<?> startWrite(List<Buffer> frames) {
+    CompletableFuture<?> startWrite(List<Buffer> frames, boolean isOptional) {
         long startPosition = size;
         long byteCount = frames.stream().mapToLong(Buffer::size).sum();
         account.reserveBytes(byteCount);
         size += byteCount;
-        return context.runIo(() -> {
-            try {
-                account.checkDiskSpace(byteCount);
-                long position = startPosition;
-                for (Buffer frame : frames) {
-                    ByteBuffer bytes = frame.asByteBuffer();
-                    while (bytes.hasRemaining()) {
-                        position += openChannel().write(bytes, position);
-                    }
+        // An abandoned write may outlive its frames. Only the kernel accesses them, and its range is never read.
+        return context.runIo(addStallTimeout(isOptional ? Duration.ZERO : REQUIRED_WRITE_TIMEOUT, () -> {
+            account.checkDiskSpace(byteCount);
+            long position = startPosition;
+            for (Buffer frame : frames) {
+                ByteBuffer bytes = frame.asByteBuffer();
+                while (bytes.hasRemaining()) {
+                    position += openChannel().write(bytes, position);
                 }
-                return true;
-            } catch (IOException e) {
-                throw account.createWriteFailure(e);
             }
-        });
+            return true;
+        }));
     }
 
     /** Fills {@code frame} from {@code position} on, and verifies that it has {@code checksum}. */
@@ -89,6 +105,9 @@ public final class SpillChannel implements AutoCloseable {
     }
 
     synchronized FileChannel openChannel() throws IOException {
+        if (isClosed) {
+            throw new ClosedChannelException();
+        }
         if (channel == null) {
             Path path = account.getDirectory().resolve(UUID.randomUUID() + ".spill");
             channel = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
@@ -98,20 +117,57 @@ public final class SpillChannel implements AutoCloseable {
 
     /** Deletes the file on another thread, since the kernel takes long to drop its pages. No I/O may be running. */
     @Override
-    public synchronized void close() {
+    public void close() {
         long byteCount = size;
         size = 0;
-        FileChannel openChannel = channel;
-        if (openChannel != null) {
-            var _ = context.runIo(() -> {
-                try (openChannel) {
+        if (byteCount > 0) {
+            var _ = context.runIo(addStallTimeout(Duration.ZERO, () -> {
+                try {
+                    closeChannel();
                     return true;
                 } finally {
                     account.releaseBytes(byteCount);
                 }
-            });
-        } else if (byteCount > 0) {
-            account.releaseBytes(byteCount);
+            }));
+        }
+    }
+
+    private synchronized void closeChannel() throws IOException {
+        isClosed = true;
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    /**
+     * Returns a call that abandons {@code operation} if the disk has stalled and {@code timeout} has passed. The operation has a thread
+     * of its own, because a blocked call cannot be interrupted, and other queries need the I/O threads.
+     */
+    private Callable<Boolean> addStallTimeout(Duration timeout, Callable<Boolean> operation) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        return () -> {
+            FutureTask<Boolean> task = new FutureTask<>(operation);
+            BlockingTasks.start(task);
+            try {
+                return awaitTask(task, deadlineNanos);
+            } catch (IOException e) {
+                throw account.createWriteFailure(e);
+            }
+        };
+    }
+
+    private boolean awaitTask(Future<Boolean> task, long deadlineNanos) throws IOException {
+        while (true) {
+            try {
+                return Uninterruptibles.getUninterruptibly(task, STALL_POLL_INTERVAL);
+            } catch (ExecutionException _) {
+                Throwables.throwIfInstanceOf(task.exceptionNow(), IOException.class);
+                throw ZaffreException.from(task.exceptionNow());
+            } catch (TimeoutException _) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    ScratchDirectories.requireResponsiveDisk(account.getDirectory());
+                }
+            }
         }
     }
 }

@@ -122,7 +122,7 @@ public final class SpillFile {
         run.addFrame(
                 new SpillRun.Frame(position, byteCount, BatchDecoder.getChecksum(buffer)),
                 16L * (types.size() + 1) * batch.rowCount());
-        CompletableFuture<?> write = channel.startWrite(List.of(buffer.slice(0, byteCount)));
+        CompletableFuture<?> write = channel.startWrite(List.of(buffer.slice(0, byteCount)), run.isOptional());
         if (run.isOptional()) {
             write = write.exceptionally(_ -> {
                 unwrittenFrames.put(position, buffer);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
@@ -66,23 +67,62 @@ final class FrameQueueTest {
         assertThat(spillAndReadFrame(directory.resolve("spill"))).isZero();
     }
 
+    @Test
+    void framesStayReadableIfTheDiskStallsDuringTheirWrite(@TempDir Path directory) {
+        try (OperatorHarness harness = new OperatorHarness(16, 1 << 20, directory)) {
+            OperatorContext context = new OperatorContext(harness.getFragment());
+            Buffer frame = encodeFrame(harness);
+            try (SpillChannel channel = context.getSpillChannel();
+                    FrameQueue queue = new FrameQueue(context)) {
+                // The write blocks on this monitor before it creates the file.
+                synchronized (channel) {
+                    queue.add(frame);
+                    assertThat(queue.spillFrames(0)).isTrue();
+                    ScratchDirectories.addStallCondition(directory, () -> true);
+
+                    assertFirstFrame(queue, frame);
+                    assertThat(channel.hasRoomFor(1)).isFalse();
+                }
+            }
+            Polling.waitUntil("the file is deleted", () -> isClosed(context.getSpillChannel()));
+        } finally {
+            ScratchDirectories.removeStallCondition(directory);
+        }
+    }
+
+    private static boolean isClosed(SpillChannel channel) {
+        try {
+            return !channel.openChannel().isOpen();
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
     /** Returns the memory in use after the spill. */
     private static long spillAndReadFrame(Path spillDirectory) {
         try (OperatorHarness harness = new OperatorHarness(16, 1 << 20, spillDirectory)) {
             OperatorContext context = new OperatorContext(harness.getFragment());
-            Buffer frame = new BatchEncoder(harness.getFragment().memory())
-                    .encode(harness.createBatch(List.of(Type.VARCHAR), List.of(List.of("row"))));
+            Buffer frame = encodeFrame(harness);
             try (SpillChannel _ = context.getSpillChannel();
                     FrameQueue queue = new FrameQueue(context)) {
                 queue.add(frame);
                 Polling.waitUntil("the spill has ended", () -> !queue.spillFrames(0));
                 long usedBytes = context.getMemory().getUsedBytes();
-                Polling.waitUntil("the frame is loaded", () -> queue.loadFirst() == null);
-                byte[] actual = queue.removeFirst(FrameQueueTest::copyBytes);
-                assertThat(actual).isEqualTo(copyBytes(frame));
+                assertFirstFrame(queue, frame);
                 return usedBytes;
             }
         }
+    }
+
+    private static Buffer encodeFrame(OperatorHarness harness) {
+        return new BatchEncoder(harness.getFragment().memory())
+                .encode(harness.createBatch(List.of(Type.VARCHAR), List.of(List.of("row"))));
+    }
+
+    private static void assertFirstFrame(FrameQueue queue, Buffer expected) {
+        Polling.waitUntil("the frame is loaded", () -> queue.loadFirst() == null);
+        byte[] actual = queue.removeFirst(FrameQueueTest::copyBytes);
+        assertThat(actual).isEqualTo(copyBytes(expected));
     }
 
     private static byte[] copyBytes(Buffer frame) {
