@@ -40,6 +40,8 @@ public final class SectionDownloader {
     private static final Duration PING_TIMEOUT = Duration.ofMillis(750);
     /** Applies to a parent that its coordinator considers live. On some networks a first packet takes seconds. */
     private static final int MAX_UNANSWERED_PING_COUNT = 5;
+    /** Applies to a worker that answers pings but has left its coordinator, as it does when its disk stalls. */
+    private static final Duration LOST_PARENT_TIMEOUT = Duration.ofSeconds(5);
     /** Applies to a parent that is slow but not silent. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
@@ -157,6 +159,7 @@ public final class SectionDownloader {
         private Response<ChunkHeader> awaitChunk(Connection parent, NodeAddress parentAddress)
                 throws ExecutionException, InterruptedException {
             int unansweredCount = 0;
+            long startNanos = System.nanoTime();
             while (!section.deleted) {
                 try {
                     Response<ChunkHeader> response =
@@ -171,6 +174,12 @@ public final class SectionDownloader {
                         if (++unansweredCount >= MAX_UNANSWERED_PING_COUNT || !routes.isLive(origin, parentAddress)) {
                             throw e;
                         }
+                    }
+                    if (System.nanoTime() - startNanos > LOST_PARENT_TIMEOUT.toNanos()
+                            && !parentAddress.equals(origin.coordinator())
+                            && !routes.isLive(origin, parentAddress)) {
+                        throw new ExecutionException(
+                                new TimeoutException("it has left the cluster and sends no chunk"));
                     }
                 }
             }

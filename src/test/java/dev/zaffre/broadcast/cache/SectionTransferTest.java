@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends one section down a chain of the nodes in the order of their start, whose first relay is a fake. */
@@ -138,6 +139,19 @@ class SectionTransferTest {
         verifyDownload();
 
         assertThat(source.sentBytes.sum()).isEqualTo(SIZE - 3L * Chunks.CHUNK_SIZE);
+    }
+
+    /** The timeout is below that of a chunk's request. */
+    @Test
+    @Timeout(50)
+    void lostRelayThatAnswersPingsIsBypassed() {
+        isRelayLive.set(false);
+        relay.registerSyncHandler(SectionProtocol.PING, (_, empty) -> empty);
+        serveChunks(_ -> new CompletableFuture<>());
+
+        verifyDownload();
+
+        assertThat(source.sentBytes.sum()).isEqualTo(SIZE);
     }
 
     @Test
