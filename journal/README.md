@@ -283,3 +283,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Subtotals lost a label that was spelled differently from its key](two-spellings-of-a-group-key.md)
 - [A worker of an undone upgrade replaced the catalog on separate machines](undone-upgrade-on-separate-machines.md)
 - [The catalog hid a WITH query, and regclass missed capital letters](with-query-named-like-catalog.md)
+- [Consecutive drains failed a partly read export](consecutive-drains-failed-idle-export.md)
+- [A damaged table of fingerprints looped forever](damaged-fingerprints-looped-forever.md)
+- [Sorts over nested limits and limited outer joins did not resume](nested-limits-and-outer-joins-did-not-resume.md)
+- [A worker with a stalled disk blocked the images that it relayed](stalled-relay-blocked-joins.md)

@@ -81,15 +81,30 @@ public final class TableSnapshot implements AutoCloseable {
                 .name();
     }
 
-    /** Returns the drained workers that wait for the query, although {@code getHolders} has another for each of their files. */
+    /**
+     * Returns the drained workers that wait for the query, although {@code getHolders} has others for each of their files. A
+     * drain copies only the files of the current tables, so any other file must keep its replica count without them.
+     */
     public Set<String> findAvoidableDrainedWorkers(LongFunction<List<String>> getHolders) {
-        Set<String> drainedIds = pins.getCurrent().getState().drainedWorkerIds();
+        TableSet current = pins.getCurrent();
+        Set<String> drainedIds = current.getState().drainedWorkerIds();
         return drainedIds.stream()
                 .filter(this::mayUseWorker)
                 .filter(workerId -> pinnedSets.stream()
                         .flatMap(tables -> tables.listManifestIndexes().stream())
-                        .flatMap(manifest -> manifest.listEntries(workerId).stream())
-                        .noneMatch(entry -> drainedIds.containsAll(getHolders.apply(entry.fileId()))))
+                        .flatMap(manifest -> manifest.getParts().stream())
+                        .flatMap(part -> part.getPart().entries().stream())
+                        .allMatch(entry -> {
+                            List<String> holderIds = getHolders.apply(entry.fileId());
+                            return !(holderIds.contains(workerId)
+                                            || entry.workerIds().contains(workerId))
+                                    || holderIds.stream()
+                                                    .filter(id -> !drainedIds.contains(id))
+                                                    .count()
+                                            >= (current.findEntry(entry.fileId()) == null
+                                                    ? entry.workerIds().size()
+                                                    : 1);
+                        }))
                 .collect(Collectors.toSet());
     }
 

@@ -17,6 +17,7 @@ import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +89,29 @@ class WorkerChangeTest {
                     cluster.getWorker("worker-0").storage().whenDrained()::isDone);
             cluster.stopNode("worker-0");
             assertThat(cluster.readTable(later, "t")).hasSize(FILE_COUNT);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anIdleQueryKeepsTheCopiesOfFilesThatOnlyItReads(int replicaCount) {
+        startCluster(replicaCount, replicaCount);
+        CoordinatorStorage writer = cluster.getWriter();
+        String successorId = "worker-" + replicaCount;
+        cluster.startWorker(successorId);
+        cluster.waitUntilCaughtUp(successorId);
+        try (TableSnapshot idle = writer.pinTables()) {
+            drainWorker("worker-0");
+            waitUntil(
+                    "worker-0 is avoidable",
+                    () -> !idle.findAvoidableDrainedWorkers(writer::getHolders).isEmpty());
+            idle.releaseWorkers(Set.of("worker-0"));
+            cluster.changeTable(WRITER, new TableChange(Action.DROP, "t", null));
+            cluster.startWorker("worker-3");
+            cluster.waitUntilCaughtUp("worker-3");
+
+            assertThat(drainWorker(successorId).queryCount()).isOne();
+            assertThat(idle.findAvoidableDrainedWorkers(writer::getHolders)).isEmpty();
         }
     }
 
