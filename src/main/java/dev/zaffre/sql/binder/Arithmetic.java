@@ -79,6 +79,20 @@ final class Arithmetic {
         return call(ScalarFunction.MULTIPLY, type, operands);
     }
 
+    /** Binds {@code /}, which truncates only if PostgreSQL gives both {@code operands} an integer type. */
+    static Expression bindDivision(List<TrackedValue> operands, boolean hasExtractedField) {
+        if (!hasExtractedField && WidenedIntegers.isIntegerDivision("/", operands)) {
+            return WidenedIntegers.divide(
+                    operands.getFirst().value(), operands.getLast().value());
+        }
+        return Operators.bind(
+                "/",
+                operands.stream()
+                        .map(TrackedValue::value)
+                        .map(value -> hasExtractedField && value.type().isInteger() ? castToDecimal(value) : value)
+                        .toList());
+    }
+
     static Expression bind(ScalarFunction operator, Expression left, Expression right) {
         if (Types.isTemporal(left.type()) || Types.isTemporal(right.type())) {
             return bindDateArithmetic(operator, left, right);

@@ -104,6 +104,15 @@ final class BindContext {
         }
     }
 
+    /** A merged column may be either of its {@code sides} without a cast, so each keeps only the width of their common type. */
+    void recordMergedIntegers(List<TrackedValue> sides) {
+        for (TrackedValue side : sides) {
+            if (side.hasOrigin() && Types.isWholeNumber(side.value().type())) {
+                originsByColumn.put(side.value(), ValueOrigins.deriveOrigins("coalesce", sides, side.value()));
+            }
+        }
+    }
+
     /** A client that binds a local time beside a column with the clock as its default must also read one. */
     boolean isReadAsInstant(ColumnReference output) {
         TrackedValue value = trackColumn(output);

@@ -1,6 +1,7 @@
 package dev.zaffre.sql.binder;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -13,9 +14,11 @@ import dev.zaffre.sql.parser.ParameterContexts;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexNode;
 
@@ -24,19 +27,42 @@ import org.apache.calcite.rex.RexNode;
  * and applies that zone where they are compared with instants.
  */
 final class ClientTimes {
+    private static final Set<ScalarFunction> SHIFT_FUNCTIONS =
+            Set.of(ScalarFunction.ADD_MONTHS, ScalarFunction.ADD_DAYS, ScalarFunction.ADD_MICROSECONDS);
+
     private final BindContext context;
     /** The nearest constant from which each tracked value is computed. */
     private final IdentityHashMap<Expression, Expression> constantsByTime = new IdentityHashMap<>();
+
+    /** The columns of the series that start at an untyped value and end at an instant. */
+    private final Set<Expression> instantSeriesFields = new HashSet<>();
 
     ClientTimes(BindContext context) {
         this.context = context;
     }
 
     static boolean isDerivedFromPlaceholder(RexNode node) {
-        return ExpressionBinder.findOperation(node) instanceof Operation.Placeholder
-                || findSource(node)
-                        .filter(ClientTimes::isDerivedFromPlaceholder)
-                        .isPresent();
+        return findPlaceholderLine(node).isPresent();
+    }
+
+    private static Optional<Integer> findPlaceholderLine(RexNode node) {
+        return ExpressionBinder.findOperation(node) instanceof Operation.Placeholder placeholder
+                ? Optional.of(placeholder.lineNumber())
+                : findSource(node).flatMap(ClientTimes::findPlaceholderLine);
+    }
+
+    static boolean readsEpoch(String name, List<TrackedValue> arguments) {
+        return arguments.size() == 2
+                && ExpressionBinder.FIELD_FUNCTIONS.contains(name)
+                && arguments.getFirst().value() instanceof Literal field
+                && "epoch".equalsIgnoreCase(field.text());
+    }
+
+    /** Returns the values of {@code arguments}, with each {@code timestamptz} that has the client's fields in UTC. */
+    List<Expression> convertInstants(List<TrackedValue> arguments) {
+        return arguments.stream()
+                .map(argument -> isClientInstant(argument) ? convertToUtc(argument.value()) : argument.value())
+                .toList();
     }
 
     /** {@code origins} has the values of {@code node} and of its operands. */
@@ -80,6 +106,30 @@ final class ClientTimes {
         }
     }
 
+    void recordSeries(Expression field, List<TrackedValue> arguments) {
+        recordBesideInstant(field, arguments.subList(0, 1), arguments);
+        if (getOffsets().usesLocalZone()
+                && !arguments.getFirst().hasOrigin()
+                && arguments.get(1).isInstant()) {
+            instantSeriesFields.add(field);
+        }
+    }
+
+    /** Returns the one of {@link #instantSeriesFields} that {@code time} copies or shifts by an interval. */
+    Optional<Expression> findSeriesField(Expression time) {
+        if (instantSeriesFields.contains(time)) {
+            return Optional.of(time);
+        }
+        return switch (time) {
+            case ColumnReference column ->
+                Optional.ofNullable(context.columns.findDefinition(column)).flatMap(this::findSeriesField);
+            case Expression.Call call
+            when SHIFT_FUNCTIONS.contains(call.function()) ->
+                findSeriesField(call.arguments().getFirst());
+            default -> Optional.empty();
+        };
+    }
+
     /** Records that {@code result} is the value of a scalar subquery that selects {@code field}. */
     void recordScalar(Expression result, TrackedValue field) {
         recordSource(result, field.value());
@@ -96,21 +146,57 @@ final class ClientTimes {
     }
 
     /** Returns {@code values}, which are the {@code bounds} of a series, with the end in the zone of the start. */
-    List<Expression> convertBounds(List<Expression> values, List<TrackedValue> bounds) {
-        TrackedValue start = bounds.getFirst();
-        boolean isLocalStart =
-                isClientTime(start) || (getOffsets().usesLocalZone() && start.isLocalTime() && !start.isInstant());
-        if (isLocalStart && isInstantInAllRows(bounds.getLast())) {
+    List<Expression> convertBounds(List<Expression> values, List<TrackedValue> bounds, RexNode start) {
+        if (getOffsets().usesLocalZone()
+                && findPlaceholderLine(start)
+                        .flatMap(context.source::findOffset)
+                        .isPresent()) {
+            // The parameter stands beside an instant, but it alone determines the elements.
+            constantsByTime.put(values.getFirst(), values.getFirst());
+        }
+        if (isClientTime(bounds.getFirst()) && isInstantInAllRows(bounds.getLast())) {
             return List.of(values.getFirst(), applyZone(ScalarFunction.TO_LOCAL_TIME, values.getLast()));
         }
         return isInstantInAllRows(bounds.getFirst()) ? convertOperands(values, bounds) : values;
     }
 
+    /** Returns a tracked {@code timestamptz} among {@code operands} if the call {@code name} selects between it and other instants. */
+    Optional<TrackedValue> findSelectedInstant(String name, List<TrackedValue> operands) {
+        if (constantsByTime.isEmpty() || !name.matches("least|greatest|coalesce|case|lag|lead")) {
+            return Optional.empty();
+        }
+        boolean hasKnownZones = operands.stream()
+                .filter(operand -> operand.value().type().equals(Type.TIMESTAMP))
+                .allMatch(time -> isClientTime(time) || isInstantInAllRows(time));
+        return operands.stream().filter(this::isClientInstant).findFirst().filter(_ -> hasKnownZones);
+    }
+
+    /** Converts {@code values}, the {@code arguments} of a call {@code name} that is no comparison, to the zone that it needs. */
+    List<Expression> convertArguments(String name, List<Expression> values, List<TrackedValue> arguments) {
+        if (findSelectedInstant(name, arguments).isEmpty()) {
+            return readsEpoch(name, arguments) ? convertInstants(arguments) : values;
+        }
+        return Streams.zip(
+                        values.stream(),
+                        arguments.stream(),
+                        (value, argument) ->
+                                isInstantInAllRows(argument) ? applyZone(ScalarFunction.TO_LOCAL_TIME, value) : value)
+                .toList();
+    }
+
     /** Converts {@code values}, the leading ones of {@code operands}, for a comparison of the first operand with the others. */
     List<Expression> convertOperands(List<Expression> values, List<TrackedValue> operands) {
-        if (constantsByTime.isEmpty()
-                || operands.size() < Math.max(2, values.size())
-                || operands.stream().anyMatch(TrackedValue::isColumnAtUtc)) {
+        if (constantsByTime.isEmpty() || operands.size() < Math.max(2, values.size())) {
+            return values;
+        }
+        if (operands.stream().anyMatch(this::isClientInstant)
+                && operands.stream()
+                        .allMatch(operand -> isClientInstant(operand)
+                                || isInstantInAllRows(operand)
+                                || LocalComparison.endsWithOffset(operand.value()))) {
+            return convertInstants(operands.subList(0, values.size()));
+        }
+        if (operands.stream().anyMatch(TrackedValue::isColumnAtUtc)) {
             return values;
         }
         TrackedValue first = operands.getFirst();
@@ -195,6 +281,11 @@ final class ClientTimes {
 
     private boolean isInstantInAllRows(TrackedValue operand) {
         return operand.isInstant() && !operand.isLocalTime() && !isClientTime(operand);
+    }
+
+    /** Returns whether {@code operand} is a {@code timestamptz} whose fields are in the client's zone. */
+    private boolean isClientInstant(TrackedValue operand) {
+        return operand.isInstant() && isClientTime(operand);
     }
 
     private boolean isClientTime(TrackedValue operand) {

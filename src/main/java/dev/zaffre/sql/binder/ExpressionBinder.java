@@ -196,6 +196,7 @@ final class ExpressionBinder {
                 }
                 Casts.findMergedType(sides.getFirst().type(), sides.getLast().type())
                         .ifPresent(type -> context.mergedColumnTypes.put(column, type));
+                context.recordMergedIntegers(origins.listValues(call.getOperands()));
                 context.recordMergedTimes(column, origins.listValues(call.getOperands()));
                 yield context.locateErrors(column.lineNumber(), () -> Operators.bind("=", sides));
             }
@@ -221,7 +222,13 @@ final class ExpressionBinder {
                     Functions.requireArgumentCount("random", operands, 0, 0);
                     return subqueries.drawRandomValue(function.lineNumber(), fields);
                 };
-            case "at_timezone" -> () -> new TimeZones(origins).bindConversion(operands, bindAll(operands));
+            case "at_timezone" ->
+                () -> {
+                    var _ = bindAll(operands);
+                    return new TimeZones(origins)
+                            .bindConversion(
+                                    operands, context.clientTimes.convertInstants(origins.listValues(operands)));
+                };
             case Operation.SERIES ->
                 () -> {
                     BoundRelation series = Series.bind(operands, this, context.columns);
@@ -288,7 +295,8 @@ final class ExpressionBinder {
                 comparesDurations ? operands.stream().map(this::bindDuration).toList() : bindOperands(name, operands);
         suggestParameterTypes(operands, index -> new ParameterTypes(context.columns).deriveType(name, values, index));
         if (!context.source.parameters().isEmpty()
-                && ParameterTypes.isIntegerDivision(name, values)
+                && (ParameterTypes.isIntegerDivision(name, values)
+                        || WidenedIntegers.isIntegerDivision(name, origins.listValues(operands)))
                 && !parameterPeers.hasExtractedField(operands)) {
             suggestParameterTypes(
                     ParameterTypes.findNumericTerms(call).toList(), _ -> Optional.of(ParameterTypes.DIVIDED_NUMBER));
@@ -303,11 +311,14 @@ final class ExpressionBinder {
             case Operation.ROW_KEY -> Functions.encodeRow(values);
             case "row" -> throw createUnsupportedError("Row values are supported only in comparisons and IN");
             case "in", "not in" -> {
-                ParameterPeers.recordList(values);
-                yield Operators.bind(name, hasName(call, name) ? values : Operators.widenArrayComparand(values));
+                boolean isArray = !hasName(call, name);
+                List<Expression> members = ParameterPeers.widenList(values, isArray);
+                ParameterPeers.recordList(members);
+                yield Operators.bind(name, isArray ? Operators.widenArrayComparand(members) : members);
             }
             case "*" -> Arithmetic.multiplyQuotients(trackNode(operands.getFirst()), trackNode(operands.getLast()));
-            case "/" -> bindDivision(operands, values);
+            case "/" ->
+                Arithmetic.bindDivision(origins.listValues(operands), parameterPeers.hasExtractedField(operands));
             case "||" -> Operators.bind(name, Operators.castBesideText(operands, values));
             case "date_add" -> {
                 operands.forEach(this::recordFactor);
@@ -354,16 +365,6 @@ final class ExpressionBinder {
         return origins.listValues(hasName(node, "row") ? getOperands(node) : List.of(node));
     }
 
-    private Expression bindDivision(List<RexNode> operands, List<Expression> values) {
-        boolean keepsFraction = parameterPeers.hasExtractedField(operands);
-        return Operators.bind(
-                "/",
-                values.stream()
-                        .map(value ->
-                                keepsFraction && value.type().isInteger() ? Arithmetic.castToDecimal(value) : value)
-                        .toList());
-    }
-
     List<Expression> bindOperands(String name, List<RexNode> operands) {
         boolean isCase = name.equals("case");
         List<Expression> values =
@@ -371,11 +372,14 @@ final class ExpressionBinder {
         boolean isComparison = ParameterTypes.isComparison(name) || name.equals("-");
         if (!ParameterContexts.isRecording()) {
             if (name.equals(Operation.SERIES)) {
-                return context.clientTimes.convertBounds(values, origins.listValues(operands));
+                return context.clientTimes.convertBounds(values, origins.listValues(operands), operands.getFirst());
             }
-            return isComparison && localComparison == null
+            if (localComparison != null) {
+                return values;
+            }
+            return isComparison
                     ? context.clientTimes.convertOperands(values, origins.listValues(operands))
-                    : values;
+                    : context.clientTimes.convertArguments(name, values, origins.listValues(operands));
         }
         List<TrackedValue> trackedValues = new ArrayList<>(origins.listValues(operands));
         // The members of a list of literals have no nodes.

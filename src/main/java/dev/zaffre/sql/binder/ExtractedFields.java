@@ -49,6 +49,10 @@ final class ExtractedFields {
     private final BitSet parameterIndexes = new BitSet();
     private final BitSet subqueryLineNumbers = new BitSet();
 
+    static boolean keepsOperandType(String name) {
+        return PROPAGATING_FUNCTIONS.contains(name) || SELECTING_FUNCTIONS.contains(name);
+    }
+
     boolean contains(ColumnReference column) {
         return columnIds.get(column.index());
     }

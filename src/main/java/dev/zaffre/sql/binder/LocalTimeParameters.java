@@ -36,11 +36,16 @@ final class LocalTimeParameters {
             "-",
             Operation.OUTER_COLUMN);
 
+    /** The functions that read the fields of a {@code timestamptz} in the zone of PostgreSQL's session. */
+    private static final Set<String> LOCAL_FIELD_NAMES = Set.of("to_char", "date_trunc", "extract", "date_part");
+
+    private final ClientTimes clientTimes;
     private final ColumnRegistry columns;
     private final ValueOrigins origins;
     private final boolean usesLocalZone;
 
     LocalTimeParameters(BindContext context, ValueOrigins origins) {
+        this.clientTimes = context.clientTimes;
         this.columns = context.columns;
         this.usesLocalZone = context.source.parameters().getOffsets().usesLocalZone();
         this.origins = origins;
@@ -71,6 +76,12 @@ final class LocalTimeParameters {
                 }
             }
             case Operation.Named named -> {
+                if (usesLocalZone
+                        && LOCAL_FIELD_NAMES.contains(named.name())
+                        && !ClientTimes.readsEpoch(named.name(), origins.listValues(operands))) {
+                    findValues(operands)
+                            .forEach(time -> clientTimes.findSeriesField(time).ifPresent(this::recordLocalValue));
+                }
                 if (FORWARDING_NAMES.contains(named.name())) {
                     addSources(value, operands);
                     if (value.type().equals(Type.VARCHAR)) {

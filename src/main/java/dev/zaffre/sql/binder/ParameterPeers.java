@@ -5,9 +5,11 @@ import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
@@ -32,6 +34,37 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
                             .skip(1)
                             .forEach(member -> ParameterContexts.recordCoercion(member, typed.type())));
         }
+    }
+
+    /** Applies {@link #widenUntyped} to the {@code values} of IN. PostgreSQL compares a member that is no constant separately. */
+    static List<Expression> widenList(List<Expression> values, boolean isArray) {
+        Expression first = values.getFirst();
+        return widenUntyped(
+                values,
+                values.stream()
+                        .filter(peer -> isArray
+                                || Coercions.isUntyped(first)
+                                || peer instanceof Expression.Literal
+                                || peer.equals(first))
+                        .toList());
+    }
+
+    /** Gives the untyped {@code values} the common type of {@code peers} if the first one's would drop a fraction or a time of day. */
+    static List<Expression> widenUntyped(List<Expression> values, List<Expression> peers) {
+        List<Type> types = peers.stream()
+                .filter(peer -> !Coercions.isUntyped(peer))
+                .map(Expression::type)
+                .distinct()
+                .toList();
+        if (types.size() < 2
+                || !(types.getFirst().isInteger() || types.getFirst().equals(Type.DATE))) {
+            return values;
+        }
+        Type commonType = types.stream()
+                .reduce(
+                        types.getFirst(),
+                        (first, second) -> Objects.requireNonNullElse(Types.findCommonType(first, second), first));
+        return values.stream().map(value -> Coercions.adapt(value, commonType)).toList();
     }
 
     /** Records the call {@code name}, whose {@code operands} are bound to {@code values}. */

@@ -284,7 +284,7 @@ public final class RelationBinder {
             boolean isExtracted = context.extractedFields.contains(projection, input.fields());
             TrackedValue trackedValue = binder.trackNode(projection);
             if (value instanceof ColumnReference column
-                    && trackedValue.isInstant() == context.trackColumn(column).isInstant()
+                    && trackedValue.hasSameType(context.trackColumn(column))
                     && input.fields().contains(column)
                     && isExtracted == context.extractedFields.contains(column)) {
                 fields.add(column);
@@ -358,7 +358,8 @@ public final class RelationBinder {
         Streams.forEachPair(
                 sourcesByField.stream(),
                 result.fields().stream(),
-                (sources, field) -> context.originsByColumn.put(field, ValueOrigins.mergeOrigins(sources, field)));
+                (sources, field) ->
+                        context.originsByColumn.put(field, ValueOrigins.deriveOrigins("coalesce", sources, field)));
         return result;
     }
 

@@ -43,16 +43,24 @@ final class Series {
             throw createUnsupportedError("generate_series outside FROM is not supported");
         }
         Functions.requireArgumentCount("generate_series", operands, 2, 3);
-        List<Expression> bounds = Coercions.unify(binder.bindOperands(Operation.SERIES, operands.subList(0, 2)));
+        List<Expression> arguments = binder.bindOperands(Operation.SERIES, operands.subList(0, 2));
+        List<Expression> bounds;
         UnaryOperator<Expression> computeElement;
         if (ExpressionBinder.isInterval(operands.getLast())
-                || (operands.size() == 3 && Types.isTemporal(bounds.getFirst().type()))) {
+                || (operands.size() == 3 && arguments.stream().anyMatch(bound -> Types.isTemporal(bound.type())))) {
+            bounds = Coercions.unify(arguments.stream()
+                    .map(bound -> Coercions.adapt(bound, Type.TIMESTAMP))
+                    .toList());
             Interval step = binder.bindIntervalOrText(operands.getLast());
             computeElement = index -> step.multiply(index).addTo(bounds.getFirst());
         } else {
-            Expression start = Coercions.requireNumber(bounds.getFirst());
-            Expression step = operands.size() == 3 ? binder.bind(operands.getLast()) : toLiteral(1);
+            List<Expression> steps = binder.bindAll(operands.subList(2, operands.size()));
             binder.parameterPeers.recordNodes(operands);
+            bounds = Coercions.unify(ParameterPeers.widenUntyped(arguments, concatenate(arguments, steps)));
+            Expression start = Coercions.requireNumber(bounds.getFirst());
+            Expression step = steps.isEmpty()
+                    ? toLiteral(1)
+                    : Coercions.adapt(steps.getFirst(), start.type().isInteger() ? Type.BIGINT : start.type());
             computeElement = index -> Arithmetic.add(start, Arithmetic.multiply(step, index));
         }
 

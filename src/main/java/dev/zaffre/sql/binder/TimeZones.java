@@ -64,7 +64,8 @@ record TimeZones(ValueOrigins origins) {
 
     private TimeKind findKind(RexNode time) {
         List<RexNode> operands = ExpressionBinder.getOperands(time);
-        if (origins.getValue(time).isInstant()) {
+        TrackedValue value = origins.getValue(time);
+        if (value.isInstant() || value.origins().contains(TrackedValue.Origin.ZONED_DATE)) {
             return TimeKind.INSTANT;
         }
         return switch (ExpressionBinder.findOperation(time)) {

@@ -13,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.rex.RexDynamicParam;
 import org.apache.calcite.rex.RexInputRef;
@@ -52,7 +53,7 @@ final class ValueOrigins {
         List<RexNode> arguments =
                 ExpressionBinder.getOperands(ExpressionBinder.getOperands(call).getFirst());
         Operation.Window window = (Operation.Window) Objects.requireNonNull(ExpressionBinder.findOperation(call));
-        originsByWindow.put(call, deriveOrigins(window.definition().name(), listValues(arguments), result));
+        originsByWindow.put(call, recordCall(window.definition().name(), listValues(arguments), result));
         context.clientTimes.recordSelection(result, listValues(arguments));
         if (window.definition().name().matches("lag|lead")) {
             context.clientTimes.recordBesideInstant(result, listValues(arguments), listValues(arguments));
@@ -84,7 +85,7 @@ final class ValueOrigins {
             when named.name().equals("date_trunc")
                     && containsParameter(operands.getFirst())
                     && getValue(operands.getLast()).isInstant() -> ZONED_LOCAL_TIME;
-            case Operation.Named named -> deriveOrigins(named.name(), listValues(operands), value);
+            case Operation.Named named -> recordCall(named.name(), listValues(operands), value);
             case Operation.Cast _ -> mergeOrigins(listValues(operands), value);
             case Operation.Placeholder placeholder
             when value.type().equals(Type.TIMESTAMP) -> Set.of(getTimestampOrigin(placeholder.lineNumber()));
@@ -100,17 +101,22 @@ final class ValueOrigins {
         };
         valuesByNode.put(node, new TrackedValue(value, origins));
         if (ExpressionBinder.hasName(node, Operation.SERIES)) {
-            context.clientTimes.recordBesideInstant(value, listValues(operands.subList(0, 1)), listValues(operands));
+            context.clientTimes.recordSeries(value, listValues(operands));
         }
+    }
+
+    /** Returns the origins of {@code result}, and tracks it if {@link ClientTimes} gave all its operands the client's zone. */
+    private Set<Origin> recordCall(String name, List<TrackedValue> operands, Expression result) {
+        Optional<TrackedValue> source = context.clientTimes.findSelectedInstant(name, operands);
+        source.ifPresent(instant -> context.clientTimes.recordSource(result, instant.value()));
+        return source.isPresent() ? ZONED_LOCAL_TIME : deriveOrigins(name, operands, result);
     }
 
     /** Returns whether PostgreSQL casts {@code time} to {@code timestamptz} in the zone of the session. */
     private boolean hasLocalFields(RexNode time) {
         TrackedValue source = getValue(time);
         if (source.hasOrigin()) {
-            return source.isLocalTime()
-                    || source.value().type().equals(Type.DATE)
-                    || source.origins().equals(Set.of(Origin.CONSTANT_TIME));
+            return source.isLocalTime() || source.value().type().equals(Type.DATE) || source.isConstantTime();
         }
         return !containsParameter(time)
                 && !LocalComparison.endsWithOffset(source.value())
@@ -149,6 +155,35 @@ final class ValueOrigins {
 
     /** Returns the origins of the {@code result} of the operator, function, aggregate or window function {@code name}. */
     static Set<Origin> deriveOrigins(String name, List<TrackedValue> operands, Expression result) {
+        Set<Origin> origins = EnumSet.noneOf(Origin.class);
+        origins.addAll(deriveBaseOrigins(name, operands, result));
+        WidenedIntegers.findOrigin(name, listSources(name, operands), result.type())
+                .ifPresent(origins::add);
+        if (result.type().equals(Type.TIMESTAMP) && isZonedDate(name, operands)) {
+            origins.add(Origin.ZONED_DATE);
+        }
+        return origins;
+    }
+
+    /** PostgreSQL prefers the {@code timestamptz} variant of a function unless an argument is a {@code timestamp}. */
+    private static boolean isZonedDate(String name, List<TrackedValue> operands) {
+        return ((name.equals("date_trunc") || name.equals(Operation.SERIES))
+                        && operands.stream()
+                                .noneMatch(operand -> operand.value().type().equals(Type.TIMESTAMP)))
+                || listSources(name, operands).stream()
+                        .anyMatch(source -> source.origins().contains(Origin.ZONED_DATE));
+    }
+
+    /** Returns the {@code operands} of the call {@code name} without one that is only compared. */
+    private static List<TrackedValue> listSources(String name, List<TrackedValue> operands) {
+        return switch (name) {
+            case "nullif", "min_by", "max_by" ->
+                Coercions.isUntyped(operands.getFirst().value()) ? operands : operands.subList(0, 1);
+            default -> operands;
+        };
+    }
+
+    private static Set<Origin> deriveBaseOrigins(String name, List<TrackedValue> operands, Expression result) {
         return switch (name) {
             case "now", "current_timestamp" -> Set.of(Origin.CLOCK);
             case "to_timestamp" -> operands.size() == 1 ? Set.of(Origin.INSTANT) : ZONED_LOCAL_TIME;
@@ -159,18 +194,15 @@ final class ValueOrigins {
             case "localtimestamp" -> Set.of(Origin.CONSTANT_TIME);
             case "/", "avg" ->
                 result.type().kind() == Type.Kind.DECIMAL ? Set.of(Origin.QUOTIENT) : mergeOrigins(operands, result);
-            // Their second operand is only compared.
-            case "nullif", "min_by", "max_by" ->
-                mergeOrigins(
-                        Coercions.isUntyped(operands.getFirst().value()) ? operands : operands.subList(0, 1), result);
-            default -> mergeOrigins(operands, result);
+            default -> mergeOrigins(listSources(name, operands), result);
         };
     }
 
     /** Returns the origins of a {@code result} that is computed or selected from {@code sources}. */
-    static Set<Origin> mergeOrigins(List<TrackedValue> sources, Expression result) {
+    private static Set<Origin> mergeOrigins(List<TrackedValue> sources, Expression result) {
         Set<Origin> origins = EnumSet.noneOf(Origin.class);
         sources.forEach(source -> origins.addAll(source.origins()));
+        origins.removeAll(TrackedValue.TYPE_ORIGINS);
         boolean hasQuotient = origins.remove(Origin.QUOTIENT);
         if (!Types.isTemporal(result.type())) {
             return hasQuotient && Arithmetic.holdsQuotient(result.type()) ? Set.of(Origin.QUOTIENT) : Set.of();
@@ -195,8 +227,7 @@ final class ValueOrigins {
                 && sources.stream()
                         .filter(TrackedValue::hasOrigin)
                         .limit(1)
-                        .anyMatch(
-                                first -> first.isLocalTime() || first.origins().equals(Set.of(Origin.CONSTANT_TIME)));
+                        .anyMatch(first -> first.isLocalTime() || first.isConstantTime());
     }
 
     private static Set<Origin> convertTime(TrackedValue source, boolean isInstant) {

@@ -1,0 +1,143 @@
+package dev.zaffre.differential.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Compares the results that depend on the type of a series, a list or a derived column. */
+@EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
+class SeriesDifferentialTest extends ParameterDifferentialFixture {
+    private static final Timestamp NOON = Timestamp.from(NOON_IN_NEW_YORK);
+
+    /** At 03:00 UTC, the day in UTC has four hours, whatever the zone of the client. */
+    @ParameterizedTest
+    @ValueSource(strings = {"timestamp", "date"})
+    void aSeriesFromATruncatedInstantEndsInUtc(String type) throws SQLException {
+        String sql = "SELECT count(*) FROM generate_series(date_trunc('day', %s)::%s, %1$s, INTERVAL '1 hour') g(x)";
+        assertRowsInNewYork(sql.formatted("to_timestamp(1731466800)", type), NOON, List.of("4"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM SERIES LEFT JOIN sample ON sale_date = x::date WHERE x > CLOCK + INTERVAL '9 hours'",
+                "SELECT id FROM SERIES JOIN sample ON sold_at = x WHERE x <= to_timestamp(1767297600)",
+                "SELECT id FROM SERIES JOIN sample ON sold_at = x WHERE x > ?",
+                "SELECT to_char(x, 'MM-DD HH24') FROM SERIES",
+                "SELECT to_char(x + INTERVAL '1 day', 'MM-DD HH24') FROM SERIES",
+                "SELECT to_char(x AT TIME ZONE 'Asia/Tokyo', 'MM-DD HH24') FROM SERIES",
+                "SELECT to_char(x, 'HH24 ') || to_char(x AT TIME ZONE 'Asia/Tokyo', 'HH24') FROM SERIES",
+                "SELECT to_char(x, 'HH24 ') || count(id) FROM SERIES LEFT JOIN sample ON INSTANT = x GROUP BY x",
+                "SELECT extract(hour FROM x) + id FROM SERIES JOIN sample ON sold_at AT TIME ZONE 'UTC' = x",
+                "SELECT extract(hour FROM x) FROM SERIES WHERE x < '2026-01-01 20:00+00'",
+                "SELECT extract(day FROM x) + extract(epoch FROM least(to_timestamp(1767297600), x)) FROM SERIES",
+                "SELECT extract(day FROM x) + extract(epoch FROM lead(x, 1, CLOCK) OVER (ORDER BY x) - x) FROM SERIES",
+                "SELECT extract(day FROM x) + extract(epoch FROM x) FROM SERIES",
+                "SELECT count(*) FROM SERIES GROUP BY date_trunc('day', x)"
+            })
+    void aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(String query) throws SQLException {
+        String sql = addEvents(
+                query.replace("SERIES", "generate_series(?, CLOCK + INTERVAL '20 hours', INTERVAL '1 hour') g(x)"));
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "generate_series(DATE '2026-01-01', ?, INTERVAL '1 hour')",
+                "generate_series(?, DATE '2026-01-02', '1 hour')",
+                "sample WHERE sale_date IN (?, TIMESTAMP '2020-01-01')",
+                "sample WHERE sale_date NOT IN (?, DATE '2026-01-03', TIMESTAMP '2020-01-01')",
+                "sample WHERE sale_date IN (?, sold_at + INTERVAL '1 minute')",
+                "sample WHERE sale_date = ANY (ARRAY[?, sold_at + INTERVAL '1 minute'])",
+                "sample WHERE ? IN (DATE '2026-01-01', TIMESTAMP '2020-01-01')"
+            })
+    void aParameterKeepsItsTimeOfDay(String source) throws SQLException {
+        String sql = "SELECT count(*) FROM " + source;
+        assertOracleRows(sql, "2026-01-01 10:30");
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM sample WHERE quantity IN (?, 1.5)",
+                "SELECT ? IN (1, 2.5)",
+                "SELECT ? = ANY (ARRAY[1, 2.5])",
+                "SELECT sum(g) FROM generate_series(?, 10, 0.5) g",
+                "SELECT sum(g) FROM generate_series(1, ?, 0.5) g",
+                "SELECT sum(g) FROM generate_series(1, 9.5, ?) g"
+            })
+    void aParameterKeepsItsFraction(String sql) throws SQLException {
+        assertOracleRows(sql, "2.5");
+        assertThat(describeParameter(connection, sql)).isEqualTo(describeParameter(server.getConnection(), sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT date_trunc('month', sale_date) FROM sample",
+                "SELECT max(date_trunc('month', sale_date)) + INTERVAL '1 day' FROM sample",
+                "SELECT date_trunc('week', sale_date) FROM sample UNION SELECT sold_at FROM sample",
+                "SELECT m::timestamp FROM (SELECT date_trunc('month', sale_date) AS m FROM sample) months",
+                "SELECT * FROM generate_series(DATE '2026-01-01', DATE '2026-01-02', INTERVAL '1 day')",
+                "SELECT * FROM generate_series(DATE '2026-01-01', TIMESTAMP '2026-01-02', INTERVAL '1 day')",
+                "SELECT * FROM generate_series('2026-01-01', '2026-01-02', INTERVAL '1 day')"
+            })
+    void aDerivedDateConvertsInTheDirectionOfItsType(String query) throws SQLException {
+        assertOracleRows(
+                "SELECT to_char(t AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo', 'MM-DD HH24') FROM (" + query
+                        + ") times(t) ORDER BY 1",
+                "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(g) / 7 FROM SERIES",
+                "SELECT sum(g) / ? FROM SERIES",
+                "SELECT -sum(g * g + 1) / count(*) / 2 FROM SERIES",
+                "SELECT 100 * sum(CASE WHEN g > 3 THEN g END) / nullif(sum(g), 0) FROM SERIES",
+                "SELECT 100 * g / sum(g) OVER () FROM SERIES",
+                "SELECT (SELECT sum(g) FROM SERIES) / 7",
+                "SELECT sum(g) / 7 FROM (SELECT g FROM SERIES UNION ALL SELECT 2) u",
+                "SELECT sum(n) / count(*) FROM (SELECT ntile(4) OVER (ORDER BY id) AS n FROM sample) tiles",
+                "SELECT sum(g) / 4 + sum(g::bigint) / 4 + sum(g)::numeric / 4 + sum(g) / 4.0 + round(sum(g), 0) / 4 FROM SERIES",
+                "SELECT sum(g) / extract(day FROM DATE '2026-01-04') FROM SERIES",
+                "SELECT sum(id) / 4 FROM SERIES(id) LEFT JOIN sample USING (id)",
+                "SELECT sum(quantity) / 4 FROM SERIES(quantity) JOIN sample USING (quantity)",
+                "SELECT sum(g + id) / 4 FROM SERIES, sample WHERE id = 1",
+                "SELECT sum(s) / 4 FROM (SELECT sum(g) AS s FROM SERIES) sums",
+                "SELECT s / 4 FROM (SELECT sum(g)::numeric AS s FROM SERIES) sums",
+                "SELECT sum(g) / 4 FROM generate_series(1, 10::bigint) g"
+            })
+    void aSumDividesByItsTypeInPostgres(String query) throws SQLException {
+        assertOracleRows(query.replace("SERIES", "generate_series(1, 10) g") + " ORDER BY 1", "7");
+    }
+
+    @Test
+    void aSumOfASeriesMayExceedBigint() throws SQLException {
+        assertRows(
+                "SELECT sum(g * 900000000 * 1000000000) / 7 FROM generate_series(1, 10) g",
+                "",
+                List.of("7071428571428571428"));
+    }
+
+    @Test
+    @ExpectedToFail("The fields of an instant are in UTC, and those of the series in the client's zone")
+    void aFormattedSeriesMatchesAFormattedInstant() throws SQLException {
+        aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(
+                "SELECT id FROM SERIES JOIN sample ON to_char(INSTANT, 'DD HH24') = to_char(x, 'DD HH24')");
+    }
+
+    private static void assertOracleRows(String sql, String value) throws SQLException {
+        assertRows(sql, value, readRows(server.getConnection(), sql, value));
+    }
+}
