@@ -34,6 +34,10 @@ final class RetryPolicy {
     /** A broken link is reported after up to 6 s, and an attempt that starts just before this time takes as long. */
     private static final Duration MAX_PARTITION_TIME = Duration.ofSeconds(15);
 
+    /** Failures that are further apart belong to different bursts. A burst that lasts longer readmits no worker, to end within 30 s. */
+    private static final Duration BURST_INTERVAL = Duration.ofSeconds(10);
+
+    private static final int MAX_READMISSION_COUNT = 4;
     private static final int MIN_ATTEMPT_COUNT = 4;
     private static final int MIN_CORRUPTION_COUNT = 3;
     private static final int MAX_CORRUPTION_COUNT = 256;
@@ -67,7 +71,11 @@ final class RetryPolicy {
     private int rescheduleCount;
     private int lookupRetryCount;
     private long lastLookupRetryNanos;
-    private @Nullable String lookupFaultWorkerId;
+    private long burstStartNanos;
+    private long burstEndNanos;
+    private int burstFailureCount;
+    private int readmissionCount;
+    private boolean usesPartitionedWorker;
     private final boolean waitsForOutages;
     private final Duration lookupTimeout;
     private final Set<String> faultyWorkerIds = new HashSet<>();
@@ -183,6 +191,7 @@ final class RetryPolicy {
     /** An attempt on a worker that has joined during the outage ends that outage. */
     void recordAttempt(List<WorkerSession> workers) {
         pendingFailure = null;
+        usesPartitionedWorker = workers.stream().anyMatch(worker -> !worker.isResponsive() && !worker.isLost());
         if (failureCount > 0 && workers.stream().anyMatch(worker -> worker.getJoinNanos() - outageStartNanos > 0)) {
             failureCount = 0;
         }
@@ -200,8 +209,15 @@ final class RetryPolicy {
         if (code == ErrorCode.BUSY) {
             return handleRejection();
         }
+        updateBurst();
+        if (code == ErrorCode.WORKER_LOST && usesPartitionedWorker) {
+            var _ = tryReadmitWorkers(Set.of());
+        }
         if (code == ErrorCode.DATA_CORRUPT) {
             corruption = failure;
+        } else if (code == ErrorCode.WORKER_LOST || burstFailureCount == 1) {
+            // A file that is missing from now on may be intact on a worker that returns.
+            corruption = null;
         } else if (code == ErrorCode.DATA_UNAVAILABLE && workerId == null && corruption != null) {
             // The placement has found no replica of a file.
             throw corruption;
@@ -228,18 +244,41 @@ final class RetryPolicy {
         return getBackoff(failure, null, Collections.min(List.of(waitTime, maxOutageTime)));
     }
 
-    /** A worker that fails although it is avoided has work that no other can do. */
+    private void updateBurst() {
+        long nowNanos = clock.getAsLong();
+        if (burstFailureCount == 0 || nowNanos - burstEndNanos > BURST_INTERVAL.toNanos()) {
+            burstStartNanos = nowNanos;
+            burstFailureCount = 0;
+        }
+        burstEndNanos = nowNanos;
+        burstFailureCount++;
+    }
+
+    /**
+     * Stops avoiding all workers but {@code retainedIds}, because their faults may have ended. If each attempt fails slowly, as
+     * when the stage itself fills every disk, it does so only once.
+     */
+    private boolean tryReadmitWorkers(Set<String> retainedIds) {
+        if (readmissionCount >= (burstFailureCount == 1 ? 1 : MAX_READMISSION_COUNT)
+                || burstEndNanos - burstStartNanos > BURST_INTERVAL.toNanos()
+                || !faultyWorkerIds.retainAll(retainedIds)) {
+            return false;
+        }
+        readmissionCount++;
+        return true;
+    }
+
+    /** A worker that fails although it is avoided has work that only avoided workers can do. */
     private boolean tryAvoidWorker(ZaffreException failure, @Nullable String workerId) {
         if (workerId == null || !allowsBackup(failure)) {
             return false;
         }
         recordBackup(failure);
         if (failure.getCode() == ErrorCode.LOOKUP_FAILED && !faultyWorkerIds.contains(workerId)) {
-            // The worker of the previous fault may hold the only other copy of a file.
-            faultyWorkerIds.remove(lookupFaultWorkerId);
-            lookupFaultWorkerId = workerId;
+            // The worker of an earlier fault may hold the only other copy of a file, and a lookup has no second retry.
+            faultyWorkerIds.clear();
         }
-        return faultyWorkerIds.add(workerId);
+        return faultyWorkerIds.add(workerId) || tryReadmitWorkers(Set.of(workerId));
     }
 
     /**

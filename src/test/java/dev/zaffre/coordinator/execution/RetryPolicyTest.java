@@ -15,6 +15,7 @@ import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +25,7 @@ class RetryPolicyTest {
 
     private long waitedNanos;
     private final RetryPolicy policy = new RetryPolicy(() -> System.nanoTime() + waitedNanos, true);
+    private final RetryPolicy simulatedPolicy = new RetryPolicy(() -> waitedNanos, true);
 
     @Test
     void repeatedSuspicionsStopReschedulingTheQuery() {
@@ -166,6 +168,71 @@ class RetryPolicyTest {
 
         assertThatThrownBy(() -> policy.getBackoff(absence, null, Duration.ZERO))
                 .isSameAs(corruption);
+    }
+
+    @Test
+    void aLookupFailureReadmitsTheWorkersOfEarlierFaults() {
+        reportFailure(ErrorCode.DISK_FULL, "worker-0", 1);
+        reportFailure(ErrorCode.LOOKUP_FAILED, "worker-1", 35);
+
+        assertThat(simulatedPolicy.getFaultyWorkerIds()).containsExactly("worker-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DISK_FULL, 1, 2", "DISK_FULL, 35, 5", "DATA_UNAVAILABLE, 35, 5"})
+    void aRepeatedFailureReadmitsTheWorkersOfEarlierFaults(ErrorCode code, int intervalSeconds, int faultCount) {
+        reportFailure(ErrorCode.DATA_CORRUPT, "worker-0", 1);
+        for (int index = 1; index < faultCount; index++) {
+            String workerId = "worker-" + index % 2;
+            reportFailure(code, workerId, intervalSeconds);
+            reportFailure(code, workerId, 1);
+
+            assertThat(simulatedPolicy.getFaultyWorkerIds()).containsExactly(workerId);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 11", "4, 5", "9, 3", "600, 5"})
+    void fullDisksOnBothReplicasEndTheStage(int runSeconds, int expectedAttemptCount) {
+        for (int count = 1; count < expectedAttemptCount; count++) {
+            reportFailure(ErrorCode.DISK_FULL, "worker-" + count / 2 % 2, runSeconds);
+        }
+
+        assertThatThrownBy(() -> reportFailure(ErrorCode.DISK_FULL, "worker-0", runSeconds))
+                .hasMessage("DISK_FULL");
+    }
+
+    @Test
+    void aBrokenLinkThatThePlacementCannotAvoidReadmitsTheWorkersOfEarlierFaults() {
+        try (Transport first = TestNodes.startTransport("worker-1");
+                Transport second = TestNodes.startTransport("worker-2")) {
+            List<WorkerSession> workers = List.of(createSession(first), createSession(second));
+            reportFailure(ErrorCode.DISK_FULL, "worker-0", 1);
+            simulatedPolicy.recordAttempt(workers);
+            workers.getFirst().recordBrokenLink(workers.getLast());
+            reportFailure(ErrorCode.WORKER_LOST, "worker-2", 35);
+            assertThat(simulatedPolicy.getFaultyWorkerIds()).containsExactly("worker-0");
+
+            simulatedPolicy.recordAttempt(workers);
+            reportFailure(ErrorCode.WORKER_LOST, "worker-2", 6);
+
+            assertThat(simulatedPolicy.getFaultyWorkerIds()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WORKER_LOST, 1", "DATA_UNAVAILABLE, 35"})
+    void anEarlierDamagedCopyDoesNotFailAStageInALaterOutage(ErrorCode code, int intervalSeconds) {
+        reportFailure(ErrorCode.DATA_CORRUPT, "worker-0", 1);
+        reportFailure(code, null, intervalSeconds);
+
+        assertThat(reportFailure(ErrorCode.DATA_UNAVAILABLE, null, 0)).isPositive();
+    }
+
+    private Duration reportFailure(ErrorCode code, @Nullable String workerId, int runSeconds) {
+        waitedNanos += TimeUnit.SECONDS.toNanos(runSeconds);
+        return simulatedPolicy.getBackoff(
+                new ZaffreException(code, code.name()), workerId, Duration.ofSeconds(runSeconds));
     }
 
     @Test
