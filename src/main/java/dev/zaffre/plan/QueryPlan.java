@@ -63,6 +63,29 @@ public record QueryPlan(
                 analyzedPlan);
     }
 
+    /** Returns this plan with the steps of the executed root on one worker, whose rows the coordinator only forwards. */
+    public QueryPlan moveRootToWorker() {
+        if (analyzedPlan != null) {
+            return new QueryPlan(
+                    columns,
+                    images,
+                    fragments,
+                    ordered,
+                    estimatedRowCount,
+                    estimatedRowSize,
+                    analyzedPlan.moveRootToWorker());
+        }
+        Fragment root = getRoot();
+        PlanNode source =
+                new PlanNode.RemoteSource(List.of(root.id()), root.root().getOutputTypes());
+        List<Fragment> newFragments = new ArrayList<>(fragments.subList(0, root.id()));
+        newFragments.add(new Fragment(
+                root.id(), root.root(), Fragment.Placement.SINGLE, root.output(), root.estimatedInputRowCount(), null));
+        newFragments.add(
+                new Fragment(root.id() + 1, source, Fragment.Placement.ROOT, root.output(), estimatedRowCount, null));
+        return withParts(images, List.copyOf(newFragments));
+    }
+
     public Fragment getRoot() {
         return fragments.getLast();
     }

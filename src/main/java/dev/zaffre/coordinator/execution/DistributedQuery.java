@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -150,12 +151,13 @@ final class DistributedQuery implements PreparedQuery {
 
     /** Runs the plan, and then each distinct {@link PlanFallback} while they fail and no row is delivered. */
     private void runWithFallback(ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {
+        List<QueryPlan> failedPlans = new ArrayList<>(List.of(plan));
         ZaffreException failure;
         Supplier<Boolean> hasAddedSorts = Suppliers.memoize(() -> !plan.ordered()
                 && countMerges(plan) > 0
                 && countMerges(plan) > countMerges(awaitFallbackPlan(PlanFallback.UNSORTED)));
         try {
-            execution.run(createTarget.apply(plan), waitTime -> {
+            runExecution(execution, writer, createTarget, waitTime -> {
                 if (waitTime.compareTo(MAX_ADDED_SORT_WAIT) > 0 && hasAddedSorts.get() && writer.tryReset()) {
                     throw new ZaffreException(
                             ErrorCode.MEMORY_LIMIT_EXCEEDED,
@@ -166,7 +168,6 @@ final class DistributedQuery implements PreparedQuery {
         } catch (ZaffreException e) {
             failure = e;
         }
-        List<QueryPlan> failedPlans = new ArrayList<>(List.of(plan));
         for (List<PlanFallback> sequence : PlanFallback.SEQUENCES) {
             for (PlanFallback fallback : sequence) {
                 if (!fallback.handlesError(failure, plan) || !writer.tryReset()) {
@@ -175,7 +176,7 @@ final class DistributedQuery implements PreparedQuery {
                 QueryPlan nextPlan = awaitFallbackPlan(fallback);
                 if (!failedPlans.contains(nextPlan)) {
                     try {
-                        rerunPlan(nextPlan, createTarget.apply(nextPlan));
+                        runExecution(prepareRerun(nextPlan), writer, createTarget, _ -> {});
                         return;
                     } catch (ZaffreException e) {
                         failure = e;
@@ -193,11 +194,28 @@ final class DistributedQuery implements PreparedQuery {
                 .count();
     }
 
-    private void rerunPlan(QueryPlan nextPlan, ResultTarget target) {
+    /** Runs {@code stage}, which executes {@link #plan}. If its root task cannot spill, a worker runs that task's steps. */
+    private void runExecution(
+            PlanExecution stage,
+            ResultWriter writer,
+            Function<QueryPlan, ResultTarget> createTarget,
+            Consumer<Duration> rejectionListener) {
+        try {
+            stage.run(createTarget.apply(plan), rejectionListener);
+        } catch (RootSpillFailure failure) {
+            if (!writer.tryReset()) {
+                throw failure;
+            }
+            QueryPlan nextPlan = plan.moveRootToWorker();
+            prepareRerun(nextPlan).run(createTarget.apply(nextPlan), rejectionListener);
+        }
+    }
+
+    private PlanExecution prepareRerun(QueryPlan nextPlan) {
         scope.countRetry();
         monitor = new PlanMonitor(monitor.isTimed());
         plan = nextPlan;
-        new PlanExecution(plan.getExecutedPlan(), tables, services, scope, monitor).run(target);
+        return new PlanExecution(plan.getExecutedPlan(), tables, services, scope, monitor);
     }
 
     private QueryPlan awaitFallbackPlan(PlanFallback fallback) {
@@ -216,7 +234,7 @@ final class DistributedQuery implements PreparedQuery {
                         ErrorCode.WORKER_LOST,
                         "In each of " + runCount + " runs, a worker was lost before it reported its statistics");
             }
-            rerunPlan(plan, new DiscardingTarget());
+            runExecution(prepareRerun(plan), writer, _ -> new DiscardingTarget(), _ -> {});
             elapsedMillis = toMillis(System.nanoTime() - submittedNanos);
         }
         QueryProgress progress = scope.await(monitor.fetchProgress());

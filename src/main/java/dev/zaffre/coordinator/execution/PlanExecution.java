@@ -385,6 +385,9 @@ final class PlanExecution {
 
     private State handleFailure(ZaffreException failure, @Nullable String workerId) {
         recordFailure(failure);
+        if (failure.getCode() == ErrorCode.DISK_FULL && workerId == null && !buildsImage) {
+            throw new RootSpillFailure(failure);
+        }
         backoff = retries.getBackoff(failure, workerId, getTimeSince(attemptStartNanos));
         if ((failure.getCode() == ErrorCode.LOOKUP_FAILED || isCopyLost(failure))
                 && workerId != null
