@@ -42,6 +42,10 @@ final class CrashIsolation {
         }
     }
 
+    boolean hasRecentLoss() {
+        return quietPeriodEndNanos - clock.getAsLong() > 0;
+    }
+
     CrashHistory getBuildHistory(QueryPlan tablePlan) {
         return historiesByScan
                 .asMap()
@@ -58,7 +62,7 @@ final class CrashIsolation {
         CompletableFuture<?> previousEnd = lastTurnEnd.getAndSet(end);
         var _ = previousEnd.runAfterBothAsync(turnEnd, () -> end.complete(null));
         var _ = scope.await(previousEnd, outageCheck);
-        while (quietPeriodEndNanos - clock.getAsLong() > 0 && deadlineNanos - clock.getAsLong() > 0) {
+        while (hasRecentLoss() && deadlineNanos - clock.getAsLong() > 0) {
             outageCheck.run();
             scope.sleep(POLL_INTERVAL);
         }

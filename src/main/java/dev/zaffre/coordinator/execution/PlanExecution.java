@@ -287,7 +287,7 @@ final class PlanExecution {
         Duration isolationTime = retries.getCrashHistory()
                 .checkNextAttempt(() -> services.views().getView(true).getMembers());
         CompletableFuture<Void> turnEnd = new CompletableFuture<>();
-        try (Permit permit = requestPermit(isolationTime, turnEnd)) {
+        try (Permit permit = requestPermit(request, isolationTime, turnEnd)) {
             scope.await(permit.whenGranted(), this::checkOutage);
             attemptStartNanos = System.nanoTime();
             // The builder of an image may have joined after the last view was made.
@@ -335,12 +335,15 @@ final class PlanExecution {
     }
 
     /** With a positive {@code isolationTime}, it first waits for a turn, which {@code turnEnd} or that time of running ends. */
-    private Permit requestPermit(Duration isolationTime, CompletableFuture<Void> turnEnd) {
+    private Permit requestPermit(LayoutRequest request, Duration isolationTime, CompletableFuture<Void> turnEnd) {
         checkOutage();
         if (isolationTime.isZero()) {
             return admission.requestPermit();
         }
-        services.attempts().getCrashIsolation().awaitTurn(scope, turnEnd, this::checkOutage);
+        services.attempts().getCrashIsolation().awaitTurn(scope, turnEnd, () -> {
+            checkPlacement(request);
+            checkOutage();
+        });
         Permit permit = admission.requestPermit();
         var _ = permit.whenGranted()
                 .thenRun(() -> Timeouts.runOnTimeout(turnEnd, isolationTime, () -> turnEnd.complete(null)));
@@ -361,7 +364,17 @@ final class PlanExecution {
         }
     }
 
+    private void checkPlacement(LayoutRequest request) {
+        retries.checkPlacement(() -> services.planner()
+                .placeAttempt(
+                        request, services.views().getView(true), Set.of(), isInteractive(), /* concurrentCount= */ 1));
+    }
+
     private void checkOutage() {
+        // A build would fail at once, although its subqueries may still exclude the missing files.
+        if (!buildsImage && services.attempts().getCrashIsolation().hasRecentLoss()) {
+            checkPlacement(new LayoutRequest(plan, tables, remainingSplits));
+        }
         retries.checkOutage(() ->
                 canAvoidWorkers(new LayoutRequest(plan, tables, remainingSplits), worker -> !worker.isResponsive()));
         retries.checkPartition(() -> services.views().getView(false).getMembers(), this::listExchangingWorkers);

@@ -168,6 +168,27 @@ final class RetryPolicy {
     }
 
     /**
+     * Detects an outage while the stage waits and no attempt reports one. If {@code placeAttempt} throws, it starts the timer
+     * of {@link #checkOutage}, or passes the failure on to the stages that wait for this one's image.
+     */
+    void checkPlacement(Runnable placeAttempt) {
+        if (pendingFailure != null) {
+            return;
+        }
+        try {
+            placeAttempt.run();
+        } catch (RequiredWorkerLostException _) {
+            // Another worker can build the image.
+        } catch (ZaffreException failure) {
+            if (!waitsForOutages) {
+                throw failure;
+            }
+            pendingFailure = failure;
+            lastRunnableNanos = clock.getAsLong();
+        }
+    }
+
+    /**
      * Throws if the stage needs a link that has long been broken. It may never have run, because the attempts that wait on that
      * link hold the permits and the memory.
      */

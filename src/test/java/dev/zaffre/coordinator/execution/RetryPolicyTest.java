@@ -270,6 +270,34 @@ class RetryPolicyTest {
     }
 
     @Test
+    void aFailedPlacementStartsTheTimeoutOfAWaitingStage() {
+        simulatedPolicy.checkPlacement(() -> {});
+        waitedNanos += TimeUnit.MINUTES.toNanos(5);
+        for (int second = 0; second <= 18; second++) {
+            simulatedPolicy.checkPlacement(RetryPolicyTest::failPlacement);
+            simulatedPolicy.checkOutage(() -> false);
+            waitedNanos += TimeUnit.SECONDS.toNanos(1);
+        }
+
+        assertThatThrownBy(() -> simulatedPolicy.checkOutage(() -> false)).hasMessage("No live worker has a copy");
+    }
+
+    @Test
+    void aWaitingBuildReportsAMissingFileButNotAMissingBuilder() {
+        RetryPolicy buildPolicy = new RetryPolicy(() -> waitedNanos, false);
+        buildPolicy.checkPlacement(() -> {
+            throw new RequiredWorkerLostException("worker-0");
+        });
+
+        assertThatThrownBy(() -> buildPolicy.checkPlacement(RetryPolicyTest::failPlacement))
+                .hasMessage("No live worker has a copy");
+    }
+
+    private static void failPlacement() {
+        throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No live worker has a copy");
+    }
+
+    @Test
     void aWaitDuringAnOutageEndsOnlyIfTheStageCannotRun() {
         policy.getBackoff(new ZaffreException(ErrorCode.WORKER_LOST, "No response to a ping"), null, SHORT_RUN_TIME);
 
