@@ -42,6 +42,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A failed allocation silenced a connection](failed-allocation-silenced-link.md)
 - [A failed export emptied the earlier file](failed-export-emptied-the-earlier-file.md)
 - [A failed optional spill dropped an idle export](failed-optional-spill.md)
+- [A coordinator's nearly full disk failed admitted queries](coordinator-disk-failed-queries.md)
+- [A fault that had ended made a later one fail an export](recovered-worker-stayed-avoided.md)
 - [A former Redis Cluster primary returned superseded rows](redis-cluster-superseded-rows.md)
 - [A full disk on the coordinator prevented a resumption](full-disk-lost-fingerprints.md)
 - [A full worker in the other rack blocked a repair](full-rack-blocked-repair.md)
@@ -169,6 +171,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Imports dropped, invented or changed values](imports-change-values.md)
 - [In an outage of the lookup store, queries took minutes to fail](lookup-outage-failed-queries-late.md)
 - [Further losses extended an outage](further-losses-extended-an-outage.md)
+- [The wait for a quiet period delayed the outage timer](quiet-period-delayed-outage-timer.md)
 - [Joins outlasted the outage limit in a partition](joins-outlasted-outage-limit.md)
 - [Keyset pagination over an instant skipped or repeated rows](instant-result-described-as-timestamp.md)
 - [Large Redis hashes ended workers](large-redis-hashes.md)
