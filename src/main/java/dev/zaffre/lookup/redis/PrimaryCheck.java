@@ -9,6 +9,7 @@ import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.models.partitions.ClusterPartitionParser;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * primary as failed or replaced, so any majority reveals it. A takeover needs no votes, so the replicas are asked too. Thread-safe.
  */
 final class PrimaryCheck {
-    private record Replica(String nodeId, RedisURI address) {}
+    private record Replica(String nodeId, RedisURI address, boolean isPrimary) {}
 
     private final StatefulRedisClusterConnection<byte[], byte[]> connection;
     private final Function<RedisURI, ReplicaConnection> replicaConnections;
@@ -45,9 +46,12 @@ final class PrimaryCheck {
         primaryIds = listPrimaryIds(connection.getPartitions());
     }
 
-    /** The future fails unless the nodes of {@code keys} were their primaries at {@code freshNanos} or later. */
-    CompletableFuture<Void> confirmPrimaries(List<byte[]> keys, long freshNanos) {
-        return findFailedNodes(freshNanos).thenAccept(failedIds -> {
+    /**
+     * The future fails unless the nodes of {@code keys} were their primaries at {@code freshNanos} or later. A replica's stalled
+     * handshake gets at most half of the time until {@code deadlineNanos}.
+     */
+    CompletableFuture<Void> confirmPrimaries(List<byte[]> keys, long freshNanos, long deadlineNanos) {
+        return findFailedNodes(freshNanos, deadlineNanos).thenAccept(failedIds -> {
             for (RedisClusterNode node : connection.getPartitions()) {
                 boolean isConfirmed = primaryIds.contains(node.getNodeId()) && !failedIds.contains(node.getNodeId());
                 if (!isConfirmed
@@ -61,21 +65,26 @@ final class PrimaryCheck {
     }
 
     /** One poll is in flight at a time, so the queries that begin during it share the next. */
-    private synchronized CompletableFuture<Set<String>> findFailedNodes(long freshNanos) {
+    private synchronized CompletableFuture<Set<String>> findFailedNodes(long freshNanos, long deadlineNanos) {
         if (lastPoll != null && lastPollNanos - freshNanos >= 0) {
             return lastPoll;
         }
         if (lastPoll != null && !lastPoll.isDone()) {
-            return lastPoll.thenCompose(_ -> findFailedNodes(freshNanos));
+            return lastPoll.thenCompose(_ -> findFailedNodes(freshNanos, deadlineNanos));
         }
         Poll poll = new Poll();
         lastPollNanos = System.nanoTime();
+        Duration handshakeTimeout = Duration.ofNanos(
+                Math.min(RedisConnector.SILENCE_TIMEOUT.toNanos(), (deadlineNanos - lastPollNanos) / 2));
         Set<Replica> knownReplicas = listReplicas(connection.getPartitions());
         // A replica may have joined, or changed its address, since the connection was opened.
         CompletableFuture<Set<String>> failedIds = addReplacedPrimaries(
                 poll.result.thenCompose(ids -> addReplacedPrimaries(
-                        CompletableFuture.completedFuture(ids), Sets.difference(poll.replicas, knownReplicas))),
-                knownReplicas);
+                        CompletableFuture.completedFuture(ids),
+                        Sets.difference(poll.replicas, knownReplicas),
+                        handshakeTimeout)),
+                knownReplicas,
+                handshakeTimeout);
         lastPoll = failedIds;
         for (String nodeId : primaryIds) {
             var _ = fetchView(nodeId).thenAccept(poll::addView).whenComplete((_, failure) -> {
@@ -92,13 +101,14 @@ final class PrimaryCheck {
 
     /** Adds to {@code nodeIds} the primaries that a reachable one of {@code replicas} has replaced. */
     private CompletableFuture<Set<String>> addReplacedPrimaries(
-            CompletableFuture<Set<String>> nodeIds, Set<Replica> replicas) {
+            CompletableFuture<Set<String>> nodeIds, Set<Replica> replicas, Duration handshakeTimeout) {
         CompletableFuture<Set<String>> result = nodeIds;
         for (Replica replica : replicas) {
+            // A replaced primary is often silent, and waiting for it would prolong the outage of a failover.
             result = result.thenCombine(
                     replicaConnections
                             .apply(replica.address())
-                            .fetchView()
+                            .fetchView(replica.isPrimary() ? Duration.ZERO : handshakeTimeout)
                             .thenApply(view -> listReplacedIds(view, replica.nodeId()))
                             .exceptionally(_ -> Set.of()),
                     (first, second) -> Sets.union(first, second).immutableCopy());
@@ -114,7 +124,8 @@ final class PrimaryCheck {
                         && !node.is(RedisClusterNode.NodeFlag.HANDSHAKE))
                 .map(node -> new Replica(
                         node.getNodeId(),
-                        RedisURI.create(node.getUri().getHost(), node.getUri().getPort())))
+                        RedisURI.create(node.getUri().getHost(), node.getUri().getPort()),
+                        node.is(RedisClusterNode.NodeFlag.UPSTREAM)))
                 .collect(Collectors.toSet());
     }
 

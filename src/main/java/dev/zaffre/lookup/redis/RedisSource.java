@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -97,6 +98,7 @@ public final class RedisSource implements LookupSource {
     @Override
     public CompletableFuture<LookupResult> fetchRows(
             LookupRequest request, Batch keys, MemoryContext memory, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Projection projection = request.projection();
         RedisTable table = findTable(projection);
         boolean isProbe = !table.name().equals(projection.tableName());
@@ -116,9 +118,13 @@ public final class RedisSource implements LookupSource {
                             () -> lastReplyNanos = System.nanoTime());
                     openedReader.complete(reader);
                     CompletableFuture<List<HashReply>> replies = isProbe
-                            ? probeTable(session, reader, table, request.freshNanos())
+                            ? probeTable(session, reader, table, request.freshNanos(), deadlineNanos)
                             : readCurrentHashes(
-                                    session, reader, decoder.getRedisKeys(), maxRowCount, request.freshNanos());
+                                    session,
+                                    redisKeys -> reader.readHashes(redisKeys, maxRowCount),
+                                    decoder.getRedisKeys(),
+                                    request.freshNanos(),
+                                    deadlineNanos);
                     discardIfSilent(connection, replies, System.nanoTime());
                     return replies;
                 })
@@ -151,12 +157,16 @@ public final class RedisSource implements LookupSource {
     }
 
     private static CompletableFuture<List<HashReply>> readCurrentHashes(
-            Session session, HashReader reader, List<byte[]> keys, int maxRowCount, long freshNanos) {
-        CompletableFuture<List<HashReply>> replies = reader.readHashes(keys, maxRowCount);
+            Session session,
+            Function<List<byte[]>, CompletableFuture<List<HashReply>>> reader,
+            List<byte[]> keys,
+            long freshNanos,
+            long deadlineNanos) {
+        CompletableFuture<List<HashReply>> replies = reader.apply(keys);
         PrimaryCheck check = session.primaryCheck();
         return check == null
                 ? replies
-                : Futures.whenAllSucceed(List.of(replies, check.confirmPrimaries(keys, freshNanos)))
+                : Futures.whenAllSucceed(List.of(replies, check.confirmPrimaries(keys, freshNanos, deadlineNanos)))
                         .thenCompose(_ -> replies);
     }
 
@@ -165,13 +175,14 @@ public final class RedisSource implements LookupSource {
      * a refused command nor one unreachable node of a cluster is an error.
      */
     private CompletableFuture<List<HashReply>> probeTable(
-            Session session, HashReader reader, RedisTable table, long freshNanos) {
-        CompletableFuture<List<HashReply>> replies = new KeySampler(session.connection(), table)
-                .findKey()
-                .thenCompose(keys -> readCurrentHashes(session, reader, keys, 1, freshNanos));
-        return (configuration.cluster()
-                        ? replies.orTimeout(CLUSTER_PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                        : replies)
+            Session session, HashReader reader, RedisTable table, long freshNanos, long deadlineNanos) {
+        return limitProbeStep(new KeySampler(session.connection(), table).findKey())
+                .thenCompose(keys -> readCurrentHashes(
+                        session,
+                        sampledKeys -> limitProbeStep(reader.readHashes(sampledKeys, 1)),
+                        keys,
+                        freshNanos,
+                        deadlineNanos))
                 .exceptionallyCompose(failure ->
                         configuration.cluster() || translateFailure(failure).getCode() != ErrorCode.LOOKUP_FAILED
                                 ? CompletableFuture.completedFuture(List.of())
@@ -179,6 +190,13 @@ public final class RedisSource implements LookupSource {
                 .thenApply(found -> found.isEmpty()
                         ? List.of(new HashReply(CommandType.HLEN, List.of(), new ReplyBudget()))
                         : found);
+    }
+
+    /** The check of the primaries is not such a step, because a replica's handshake may exceed {@link #CLUSTER_PROBE_TIMEOUT}. */
+    private <T> CompletableFuture<T> limitProbeStep(CompletableFuture<T> step) {
+        return configuration.cluster()
+                ? step.copy().orTimeout(CLUSTER_PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                : step;
     }
 
     /** A connection stays open after the loss of its server's power, or of an address translation on the way. */

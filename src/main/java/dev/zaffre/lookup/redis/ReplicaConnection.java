@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.redis;
 
+import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.BlockingTasks;
 import io.lettuce.core.RedisClient;
@@ -9,9 +10,12 @@ import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.cluster.models.partitions.ClusterPartitionParser;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.codec.StringCodec;
+import io.lettuce.core.resource.NettyCustomizer;
+import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Reads the topology from one replica of a Redis Cluster. A cluster's own connection never reopens the link to a node that has
@@ -29,60 +33,96 @@ final class ReplicaConnection {
     private CompletableFuture<StatefulRedisConnection<String, String>> connection =
             CompletableFuture.failedFuture(new RedisException("not connected"));
 
-    private volatile boolean isSilent;
-    private volatile long lastCallNanos;
+    /** True until the first request on {@link #connection} has ended. */
+    @GuardedBy("this")
+    private boolean isProbing;
 
-    /** The timeout of {@code uri} limits each probe. */
-    ReplicaConnection(RedisClient client, RedisURI uri) {
-        this.client = client;
+    /** True from a probe that failed after more than {@link #REPLY_TIMEOUT} until one succeeds. */
+    @GuardedBy("this")
+    private boolean isSilent;
+
+    @GuardedBy("this")
+    private long lastCallNanos;
+
+    private volatile HandshakeTimer handshakeTimer = new HandshakeTimer(Duration.ZERO, Duration.ZERO);
+
+    /** Uses the threads and options of {@code sharedClient}. The timeout of {@code uri} limits each probe. */
+    ReplicaConnection(RedisClient sharedClient, RedisURI uri) {
         this.uri = uri;
+        client = RedisClient.create(sharedClient
+                .getResources()
+                .mutate()
+                .nettyCustomizer(new NettyCustomizer() {
+                    @Override
+                    public void afterChannelInitialized(Channel channel) {
+                        channel.pipeline().addFirst(handshakeTimer);
+                    }
+                })
+                .build());
+        client.setOptions(sharedClient.getOptions());
     }
 
     /**
-     * The future fails if a new connection is refused or gives no reply within {@link #REPLY_TIMEOUT}. In the second case, later calls
-     * fail at once until a probe is answered or refused, so that a silent replica delays only one of them.
+     * The future fails if a new connection is refused, or if a step of its handshake exceeds {@link #REPLY_TIMEOUT} and the whole
+     * exceeds {@code handshakeTimeout}, which does not apply after an earlier timeout. Later calls then fail at once until the replica
+     * sends bytes or refuses a probe, so that a silent replica delays only one of them.
      */
-    synchronized CompletableFuture<Partitions> fetchView() {
+    synchronized CompletableFuture<Partitions> fetchView(Duration handshakeTimeout) {
         lastCallNanos = System.nanoTime();
-        if (isSilent) {
-            return CompletableFuture.failedFuture(new RedisException("the replica is silent"));
-        }
         var usedConnection = connection;
-        return requestView(usedConnection)
-                .orTimeout(REPLY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .exceptionallyCompose(_ -> probeReplica(usedConnection));
+        return isProbing
+                ? requestViewAfterHandshake()
+                : requestView(usedConnection)
+                        .orTimeout(REPLY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                        .exceptionallyCompose(failure -> {
+                            replaceConnection(
+                                    usedConnection,
+                                    failure instanceof TimeoutException ? REPLY_TIMEOUT : handshakeTimeout);
+                            return requestViewAfterHandshake();
+                        });
     }
 
-    private CompletableFuture<Partitions> probeReplica(CompletableFuture<?> failedConnection) {
-        var newConnection = replaceConnection(failedConnection);
-        CompletableFuture<Partitions> view =
-                requestView(newConnection).orTimeout(uri.getTimeout().toNanos(), TimeUnit.NANOSECONDS);
-        return view.copy()
-                .orTimeout(REPLY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .whenComplete((_, _) -> {
-                    boolean isUnanswered = !view.isDone();
-                    isSilent = isUnanswered;
-                    if (isUnanswered) {
-                        var _ = view.whenComplete((_, failure) -> {
-                            if (failure != null && System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos()) {
-                                var _ = probeReplica(newConnection);
-                            } else {
-                                isSilent = false;
-                            }
-                        });
-                    }
-                });
+    /** The probe's own reply may be older than the call, so this sends another request. */
+    private synchronized CompletableFuture<Partitions> requestViewAfterHandshake() {
+        if (handshakeTimer.isExpired()) {
+            return CompletableFuture.failedFuture(new RedisException("the replica is silent"));
+        }
+        CompletableFuture<Partitions> view = requestView(connection);
+        handshakeTimer.failOnExpiry(view);
+        return view;
     }
 
     @SuppressWarnings("ReferenceEquality") // A future has no other equality.
-    private synchronized CompletableFuture<StatefulRedisConnection<String, String>> replaceConnection(
-            CompletableFuture<?> failedConnection) {
+    private synchronized void replaceConnection(CompletableFuture<?> failedConnection, Duration handshakeTimeout) {
         if (connection == failedConnection) {
-            var _ = connection.thenCompose(StatefulRedisConnection::closeAsync);
-            connection = CompletableFuture.completedFuture(uri)
-                    .thenComposeAsync(address -> client.connectAsync(StringCodec.UTF8, address), BlockingTasks::start);
+            probeReplica(new HandshakeTimer(
+                    isSilent ? REPLY_TIMEOUT : Comparators.max(REPLY_TIMEOUT, handshakeTimeout), REPLY_TIMEOUT));
         }
-        return connection;
+    }
+
+    @GuardedBy("this")
+    private void probeReplica(HandshakeTimer timer) {
+        long startNanos = System.nanoTime();
+        isProbing = true;
+        handshakeTimer = timer;
+        var oldConnection = connection;
+        connection = CompletableFuture.completedFuture(uri)
+                .thenComposeAsync(address -> client.connectAsync(StringCodec.UTF8, address), BlockingTasks::start);
+        var _ = oldConnection.thenCompose(StatefulRedisConnection::closeAsync);
+        var _ = requestView(connection)
+                .orTimeout(uri.getTimeout().toNanos(), TimeUnit.NANOSECONDS)
+                .whenComplete((_, failure) -> finishProbe(startNanos, failure != null));
+    }
+
+    private synchronized void finishProbe(long startNanos, boolean hasFailed) {
+        boolean isSlowFailure = hasFailed && System.nanoTime() - startNanos >= REPLY_TIMEOUT.toNanos();
+        isProbing = false;
+        isSilent = isSlowFailure || (isSilent && hasFailed);
+        if (isSlowFailure && System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos()) {
+            // A replica that answers but fails each probe, as with a missing permission, must not delay every call.
+            probeReplica(new HandshakeTimer(
+                    Duration.ZERO, handshakeTimer.hasReceivedBytes() ? Duration.ZERO : REPLY_TIMEOUT));
+        }
     }
 
     private static CompletableFuture<Partitions> requestView(

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promotes a replica of a Redis Cluster without the knowledge of its primary. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -65,15 +64,13 @@ class RedisTakeoverTest extends RedisSourceFixture {
     }
 
     @Test
-    @ExpectedToFail("A replica counts as silent while the handshake of a new connection takes over 1 s")
     void aTakeoverDuringASlowHandshakeIsNoticed() throws IOException {
         assertTakeoverAfterSlowHandshakeIsNoticed(/* connectsBeforeTakeover= */ false);
     }
 
     private void assertTakeoverAfterSlowHandshakeIsNoticed(boolean connectsBeforeTakeover) throws IOException {
         startCluster(1);
-        // A timeout counts as a noticed takeover, so the case that is expected to fail must not reach one on a loaded
-        // machine.
+        // A timeout counts as a noticed takeover, so a loaded machine must not reach one during the handshake.
         connectToPrimary(Duration.ofSeconds(connectsBeforeTakeover ? 3 : 25));
         RedisServer replica = startReplica();
         try (DelayingProxy proxy = new DelayingProxy(replica.port, Duration.ofMillis(2500))) {
@@ -102,16 +99,38 @@ class RedisTakeoverTest extends RedisSourceFixture {
                     RedisURI.builder(RedisURI.create(server.getUri()))
                             .withTimeout(Duration.ofSeconds(30))
                             .build());
-            BooleanSupplier isAnswered = () ->
-                    replica.fetchView().handle((_, failure) -> failure == null).join();
+            BooleanSupplier isAnswered = () -> replica.fetchView(Duration.ZERO)
+                    .handle((_, failure) -> failure == null)
+                    .join();
             waitUntil("the replica answers", isAnswered::getAsBoolean);
             server.pauseProcess();
 
             assertThat(isAnswered.getAsBoolean()).isFalse();
-            assertThat(replica.fetchView()).isCompletedExceptionally();
+            assertThat(replica.fetchView(Duration.ZERO)).isCompletedExceptionally();
 
             server.resumeProcess();
             waitUntil("the replica answers again", isAnswered::getAsBoolean);
+        }
+    }
+
+    @Test
+    void aHandshakeIsAwaitedWhileEachOfItsStepsIsAnswered() throws IOException {
+        startCluster(1);
+        connectToPrimary();
+        RedisServer server = servers.getFirst();
+        try (RedisClient client = RedisClient.create();
+                DelayingProxy proxy = new DelayingProxy(server.port, Duration.ZERO)) {
+            proxy.requestDelay = Duration.ofMillis(550);
+            RedisURI uri = RedisURI.builder(RedisURI.create(server.getUri()))
+                    .withPort(proxy.getPort())
+                    .build();
+
+            waitUntil(
+                    "the first call on a new connection is answered",
+                    () -> new ReplicaConnection(client, uri)
+                            .fetchView(Duration.ZERO)
+                            .handle((_, failure) -> failure == null)
+                            .join());
         }
     }
 
