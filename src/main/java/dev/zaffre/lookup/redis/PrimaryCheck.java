@@ -2,6 +2,7 @@ package dev.zaffre.lookup.redis;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Futures;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.cluster.SlotHash;
@@ -15,8 +16,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,11 @@ final class PrimaryCheck {
 
     private final StatefulRedisClusterConnection<byte[], byte[]> connection;
     private final Function<RedisURI, ReplicaConnection> replicaConnections;
+    private final Consumer<Set<RedisURI>> membershipListener;
     private final Set<String> primaryIds;
+
+    /** The replicas of the last poll that every primary has answered, or before that, of the connection's topology. */
+    private volatile Set<Replica> memberReplicas;
 
     /** The last poll that was sent. It gives the ids of the failed nodes. */
     @GuardedBy("this")
@@ -38,12 +45,16 @@ final class PrimaryCheck {
     @GuardedBy("this")
     private long lastPollNanos;
 
+    /** {@code membershipListener} receives the addresses of all listed nodes whenever every primary has answered a poll. */
     PrimaryCheck(
             StatefulRedisClusterConnection<byte[], byte[]> connection,
-            Function<RedisURI, ReplicaConnection> replicaConnections) {
+            Function<RedisURI, ReplicaConnection> replicaConnections,
+            Consumer<Set<RedisURI>> membershipListener) {
         this.connection = connection;
         this.replicaConnections = replicaConnections;
+        this.membershipListener = membershipListener;
         primaryIds = listPrimaryIds(connection.getPartitions());
+        memberReplicas = listReplicas(connection.getPartitions());
     }
 
     /**
@@ -76,8 +87,8 @@ final class PrimaryCheck {
         lastPollNanos = System.nanoTime();
         Duration handshakeTimeout = Duration.ofNanos(
                 Math.min(RedisConnector.SILENCE_TIMEOUT.toNanos(), (deadlineNanos - lastPollNanos) / 2));
-        Set<Replica> knownReplicas = listReplicas(connection.getPartitions());
-        // A replica may have joined, or changed its address, since the connection was opened.
+        Set<Replica> knownReplicas = memberReplicas;
+        // A replica may have joined, or changed its address, since the last poll.
         CompletableFuture<Set<String>> failedIds = addReplacedPrimaries(
                 poll.result.thenCompose(ids -> addReplacedPrimaries(
                         CompletableFuture.completedFuture(ids),
@@ -86,8 +97,10 @@ final class PrimaryCheck {
                 knownReplicas,
                 handshakeTimeout);
         lastPoll = failedIds;
-        for (String nodeId : primaryIds) {
-            var _ = fetchView(nodeId).thenAccept(poll::addView).whenComplete((_, failure) -> {
+        List<CompletableFuture<Partitions>> views =
+                primaryIds.stream().map(this::fetchView).toList();
+        for (CompletableFuture<Partitions> view : views) {
+            var _ = view.thenAccept(poll::addView).whenComplete((_, failure) -> {
                 if (failure != null) {
                     poll.addFailure(failure);
                 }
@@ -96,7 +109,18 @@ final class PrimaryCheck {
         if (primaryIds.isEmpty()) {
             poll.addFailure(new RedisException("no node of the cluster has slots"));
         }
+        var _ = Futures.collectResults(views).thenAccept(this::updateMembers);
         return failedIds;
+    }
+
+    /** A node has left the cluster once none of the primaries' {@code views} lists it. */
+    private void updateMembers(List<Partitions> views) {
+        memberReplicas =
+                views.stream().flatMap(view -> listReplicas(view).stream()).collect(Collectors.toSet());
+        membershipListener.accept(views.stream()
+                .flatMap(PrimaryCheck::streamAddressableNodes)
+                .map(PrimaryCheck::getAddress)
+                .collect(Collectors.toSet()));
     }
 
     /** Adds to {@code nodeIds} the primaries that a reachable one of {@code replicas} has replaced. */
@@ -117,16 +141,22 @@ final class PrimaryCheck {
     }
 
     private Set<Replica> listReplicas(Partitions view) {
-        return view.stream()
-                .filter(node -> !primaryIds.contains(node.getNodeId())
-                        && node.getUri() != null
-                        && !node.is(RedisClusterNode.NodeFlag.NOADDR)
-                        && !node.is(RedisClusterNode.NodeFlag.HANDSHAKE))
-                .map(node -> new Replica(
-                        node.getNodeId(),
-                        RedisURI.create(node.getUri().getHost(), node.getUri().getPort()),
-                        node.is(RedisClusterNode.NodeFlag.UPSTREAM)))
+        return streamAddressableNodes(view)
+                .filter(node -> !primaryIds.contains(node.getNodeId()))
+                .map(node ->
+                        new Replica(node.getNodeId(), getAddress(node), node.is(RedisClusterNode.NodeFlag.UPSTREAM)))
                 .collect(Collectors.toSet());
+    }
+
+    private static Stream<RedisClusterNode> streamAddressableNodes(Partitions view) {
+        return view.stream()
+                .filter(node -> node.getUri() != null
+                        && !node.is(RedisClusterNode.NodeFlag.NOADDR)
+                        && !node.is(RedisClusterNode.NodeFlag.HANDSHAKE));
+    }
+
+    private static RedisURI getAddress(RedisClusterNode node) {
+        return RedisURI.create(node.getUri().getHost(), node.getUri().getPort());
     }
 
     /** A former primary may also list itself instead of its successor, but has the lower configuration epoch. */

@@ -110,7 +110,10 @@ final class RedisConnector implements AutoCloseable {
                         return new Session(
                                 open,
                                 createReplyLimiters(open.getPartitions(), maxInFlightByteCount),
-                                new PrimaryCheck(open, address -> getReplicaConnection(configuration, address)));
+                                new PrimaryCheck(
+                                        open,
+                                        address -> getReplicaConnection(configuration, address),
+                                        this::retainReplicaConnections));
                     });
         } else {
             RedisURI endpoint = RedisURI.builder(configuration.endpoints().getFirst())
@@ -166,6 +169,15 @@ final class RedisConnector implements AutoCloseable {
                                 .build()));
     }
 
+    /** Closes the connections to replicas whose address is not in {@code addresses}. */
+    private void retainReplicaConnections(Set<RedisURI> addresses) {
+        replicaConnectionsByAddress.forEach((address, replica) -> {
+            if (!addresses.contains(address) && replicaConnectionsByAddress.remove(address, replica)) {
+                replica.close();
+            }
+        });
+    }
+
     /** Returns the ids of the last known primaries of {@code keys}. */
     Set<String> findPrimaryIds(List<byte[]> keys) {
         return keys.stream()
@@ -210,6 +222,7 @@ final class RedisConnector implements AutoCloseable {
 
     @Override
     public void close() {
+        retainReplicaConnections(Set.of());
         client.shutdown(Duration.ZERO, SHUTDOWN_TIMEOUT);
         serverClient.shutdown(Duration.ZERO, SHUTDOWN_TIMEOUT);
         var _ = resources.shutdown(0, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

@@ -10,6 +10,7 @@ import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.cluster.models.partitions.ClusterPartitionParser;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.codec.StringCodec;
+import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.NettyCustomizer;
 import io.netty.channel.Channel;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import java.util.concurrent.TimeoutException;
  * Reads the topology from one replica of a Redis Cluster. A cluster's own connection never reopens the link to a node that has
  * restarted, and reaches only the nodes that it has listed. Thread-safe.
  */
-final class ReplicaConnection {
+final class ReplicaConnection implements AutoCloseable {
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
     /** A silent replica is probed until no caller has asked for it for this long. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
@@ -44,14 +45,23 @@ final class ReplicaConnection {
     @GuardedBy("this")
     private long lastCallNanos;
 
+    @GuardedBy("this")
+    private int pendingCallCount;
+
+    @GuardedBy("this")
+    private boolean isClosed;
+
     private volatile HandshakeTimer handshakeTimer = new HandshakeTimer(Duration.ZERO, Duration.ZERO);
 
     /** Uses the threads and options of {@code sharedClient}. The timeout of {@code uri} limits each probe. */
     ReplicaConnection(RedisClient sharedClient, RedisURI uri) {
         this.uri = uri;
-        client = RedisClient.create(sharedClient
-                .getResources()
-                .mutate()
+        ClientResources shared = sharedClient.getResources();
+        // The shutdown of the copy stops only the threads that are not set explicitly.
+        client = RedisClient.create(shared.mutate()
+                .eventLoopGroupProvider(shared.eventLoopGroupProvider())
+                .eventExecutorGroup(shared.eventExecutorGroup())
+                .timer(shared.timer())
                 .nettyCustomizer(new NettyCustomizer() {
                     @Override
                     public void afterChannelInitialized(Channel channel) {
@@ -68,9 +78,13 @@ final class ReplicaConnection {
      * sends bytes or refuses a probe, so that a silent replica delays only one of them.
      */
     synchronized CompletableFuture<Partitions> fetchView(Duration handshakeTimeout) {
+        if (isClosed) {
+            return CompletableFuture.failedFuture(new RedisException("the connection to the replica is closed"));
+        }
         lastCallNanos = System.nanoTime();
+        pendingCallCount++;
         var usedConnection = connection;
-        return isProbing
+        CompletableFuture<Partitions> view = isProbing
                 ? requestViewAfterHandshake()
                 : requestView(usedConnection)
                         .orTimeout(REPLY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
@@ -80,6 +94,26 @@ final class ReplicaConnection {
                                     failure instanceof TimeoutException ? REPLY_TIMEOUT : handshakeTimeout);
                             return requestViewAfterHandshake();
                         });
+        return view.whenComplete((_, _) -> finishCall());
+    }
+
+    /** Stops the probes, and closes the connection once the pending calls have ended. Does not block. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        if (pendingCallCount == 0) {
+            var _ = connection.whenComplete((_, _) -> {
+                var _ = client.shutdownAsync();
+                var _ = client.getResources().shutdown();
+            });
+        }
+    }
+
+    private synchronized void finishCall() {
+        pendingCallCount--;
+        if (isClosed) {
+            close();
+        }
     }
 
     /** The probe's own reply may be older than the call, so this sends another request. */
@@ -118,7 +152,7 @@ final class ReplicaConnection {
         boolean isSlowFailure = hasFailed && System.nanoTime() - startNanos >= REPLY_TIMEOUT.toNanos();
         isProbing = false;
         isSilent = isSlowFailure || (isSilent && hasFailed);
-        if (isSlowFailure && System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos()) {
+        if (isSlowFailure && !isClosed && System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos()) {
             // A replica that answers but fails each probe, as with a missing permission, must not delay every call.
             probeReplica(new HandshakeTimer(
                     Duration.ZERO, handshakeTimer.hasReceivedBytes() ? Duration.ZERO : REPLY_TIMEOUT));

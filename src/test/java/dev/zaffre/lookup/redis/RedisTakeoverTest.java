@@ -125,13 +125,35 @@ class RedisTakeoverTest extends RedisSourceFixture {
                     .withPort(proxy.getPort())
                     .build();
 
-            waitUntil(
-                    "the first call on a new connection is answered",
-                    () -> new ReplicaConnection(client, uri)
-                            .fetchView(Duration.ZERO)
+            waitUntil("the first call on a new connection is answered", () -> {
+                try (ReplicaConnection replica = new ReplicaConnection(client, uri)) {
+                    return replica.fetchView(Duration.ZERO)
                             .handle((_, failure) -> failure == null)
-                            .join());
+                            .join();
+                }
+            });
         }
+    }
+
+    @Test
+    void aRemovedReplicaIsDisconnectedWhileTheOthersStayConnected() throws IOException {
+        startCluster(1);
+        RedisServer removed = startReplica();
+        RedisServer remaining = startReplica();
+        connectToPrimary();
+        waitUntil(
+                "the worker is connected to both replicas",
+                () -> canLookUp() && hasPollingClient(removed) && hasPollingClient(remaining));
+
+        servers.getFirst().runCommands("CLUSTER FORGET " + removed.runCommands("CLUSTER MYID"));
+
+        waitUntil(
+                "the worker is connected only to the remaining replica",
+                () -> canLookUp() && !hasPollingClient(removed) && hasPollingClient(remaining));
+    }
+
+    private static boolean hasPollingClient(RedisServer server) {
+        return server.runCommands("CLIENT LIST").contains("cmd=cluster|nodes");
     }
 
     private RedisServer startReplica() throws IOException {
