@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,23 @@ public final class Futures {
     public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
         return whenAllEnd(futures)
                 .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Like {@link CompletableFuture#orTimeout}, at the System.nanoTime of {@code deadlineNanos}, which may advance. */
+    public static <T> CompletableFuture<T> failAtDeadline(CompletableFuture<T> future, LongSupplier deadlineNanos) {
+        long remainingNanos = deadlineNanos.getAsLong() - System.nanoTime();
+        if (remainingNanos <= 0) {
+            future.completeExceptionally(new TimeoutException());
+        } else {
+            var _ = future.copy()
+                    .orTimeout(remainingNanos, TimeUnit.NANOSECONDS)
+                    .whenComplete((_, _) -> {
+                        if (!future.isDone()) {
+                            var _ = failAtDeadline(future, deadlineNanos);
+                        }
+                    });
+        }
+        return future;
     }
 
     /** Waits for {@code future}, and throws its failure as a {@link ZaffreException}. */

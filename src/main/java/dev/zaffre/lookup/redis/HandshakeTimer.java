@@ -1,12 +1,12 @@
 package dev.zaffre.lookup.redis;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Futures;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Distinguishes a slow handshake from a silent server: each step of the handshake extends the deadline. Thread-safe. */
@@ -53,12 +53,7 @@ final class HandshakeTimer extends ChannelInboundHandlerAdapter {
 
     /** Fails {@code reply} with a {@link TimeoutException} if it is incomplete when this timer expires. */
     void failOnExpiry(CompletableFuture<?> reply) {
-        if (isExpired()) {
-            reply.completeExceptionally(new TimeoutException());
-        } else if (!reply.isDone()) {
-            CompletableFuture.delayedExecutor(getRemainingNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-                    .execute(() -> failOnExpiry(reply));
-        }
+        var _ = Futures.failAtDeadline(reply, () -> System.nanoTime() + getRemainingNanos());
     }
 
     private synchronized long getRemainingNanos() {

@@ -24,9 +24,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -58,6 +61,17 @@ final class HashReader implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record SizedKey(byte[] key, long byteCount, boolean isMeasured) {}
 
+    /** A wait for the server of {@code limiter}, or unless {@code isSent}, possibly for its free bytes. */
+    private record PendingReply(ReplyLimiter limiter, CompletableFuture<?> reply, long startNanos, boolean isSent) {
+        /** Replies to much later pipelines are no progress: this one has been redirected to another server. */
+        long findSilenceStartNanos() {
+            return isSent && limiter.getLastSendNanos() - startNanos > RedisConnector.SILENCE_TIMEOUT.toNanos()
+                    ? startNanos
+                    : Math.max(startNanos, limiter.getLastReplyNanos());
+        }
+    }
+
+    private final Set<PendingReply> pendingReplies = ConcurrentHashMap.newKeySet();
     private final StatefulConnection<byte[], byte[]> connection;
     private final Function<byte[], ReplyLimiter> replyLimiterOfKey;
     private final List<byte[]> fieldNames;
@@ -67,6 +81,7 @@ final class HashReader implements AutoCloseable {
     private final ReplyBudget budget;
     private final Runnable replyListener;
     private volatile boolean isClosed;
+    private volatile long lastWaitEndNanos = System.nanoTime();
 
     /**
      * With {@code checksRole}, a pipeline fails unless the server is still a primary after its last read. {@code replyListener} runs
@@ -107,6 +122,27 @@ final class HashReader implements AutoCloseable {
     public void close() {
         isClosed = true;
         budget.close();
+    }
+
+    /** Returns since when one of the awaited servers has answered no reader, or if none is awaited, when the last wait ended. */
+    long findSilenceStartNanos() {
+        return pendingReplies.stream()
+                .mapToLong(PendingReply::findSilenceStartNanos)
+                .min()
+                .orElseGet(() -> lastWaitEndNanos);
+    }
+
+    boolean isAwaitingServer() {
+        return !pendingReplies.isEmpty();
+    }
+
+    private void trackReply(ReplyLimiter limiter, CompletableFuture<?> reply, boolean isSent) {
+        PendingReply pending = new PendingReply(limiter, reply, System.nanoTime(), isSent);
+        pendingReplies.add(pending);
+        var _ = reply.whenComplete((_, _) -> {
+            lastWaitEndNanos = System.nanoTime();
+            pendingReplies.remove(pending);
+        });
     }
 
     private CompletableFuture<List<SizedKey>> measureRows(List<byte[]> keys) {
@@ -267,6 +303,7 @@ final class HashReader implements AutoCloseable {
                                     rows[indexes.get(index)] = replies.get(index);
                                 }
                             }));
+                    trackReply(limiter, pipelines.getLast(), /* isSent= */ false);
                 });
         return Futures.whenAllEnd(pipelines).thenApply(_ -> Arrays.asList(rows));
     }
@@ -278,13 +315,18 @@ final class HashReader implements AutoCloseable {
             return CompletableFuture.completedFuture(List.of());
         }
         List<AsyncCommand<byte[], byte[], Boolean>> commands = new ArrayList<>(keys.size());
+        Map<ReplyLimiter, CompletableFuture<?>> lastCommandsByLimiter = new HashMap<>();
         for (int index = 0; index < keys.size(); index++) {
             CommandArgs<byte[], byte[]> commandArguments = new CommandArgs<>(ByteArrayCodec.INSTANCE)
                     .addKey(keys.get(index))
                     .addValues(argumentsOfIndex.apply(index));
             commands.add(new AsyncCommand<>(
                     new Command<>(type, new HashReply(type, fieldNameBuffers, budget), commandArguments)));
+            lastCommandsByLimiter.put(replyLimiterOfKey.apply(keys.get(index)), commands.getLast());
         }
+        long sendNanos = System.nanoTime();
+        lastCommandsByLimiter.forEach((limiter, command) -> trackReply(
+                limiter, command.whenComplete((_, _) -> limiter.recordReply(sendNanos)), /* isSent= */ true));
         List<AsyncCommand<byte[], byte[], ?>> pipeline = new ArrayList<>(commands);
         CompletableFuture<?> roleCheck =
                 checksRole ? appendRoleCheck(pipeline) : CompletableFuture.completedFuture(null);
@@ -317,7 +359,7 @@ final class HashReader implements AutoCloseable {
         }));
     }
 
-    private static boolean isErrorReply(Throwable failure, String prefix) {
+    static boolean isErrorReply(Throwable failure, String prefix) {
         return Throwables.getRootCause(failure) instanceof RedisCommandExecutionException error
                 && String.valueOf(error.getMessage()).startsWith(prefix);
     }

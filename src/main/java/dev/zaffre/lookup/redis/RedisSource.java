@@ -108,37 +108,36 @@ public final class RedisSource implements LookupSource {
         int maxRowCount = pipelineSizes.getKeyCount(projection);
         // A replica in a cluster redirects every read to its primary.
         boolean checksRole = !configuration.cluster() && !configuration.allowReplica();
-        return connection
-                .thenCompose(session -> {
-                    HashReader reader = new HashReader(
+        CompletableFuture<List<HashReply>> read = connection.thenCompose(session -> {
+            HashReader reader = new HashReader(
+                    session,
+                    decoder.listFieldNames(),
+                    decoder.listStringFieldNames(),
+                    checksRole,
+                    () -> lastReplyNanos = System.nanoTime());
+            openedReader.complete(reader);
+            CompletableFuture<List<HashReply>> replies = isProbe
+                    ? probeTable(session, reader, table, request.freshNanos(), deadlineNanos)
+                    : readCurrentHashes(
                             session,
-                            decoder.listFieldNames(),
-                            decoder.listStringFieldNames(),
-                            checksRole,
-                            () -> lastReplyNanos = System.nanoTime());
-                    openedReader.complete(reader);
-                    CompletableFuture<List<HashReply>> replies = isProbe
-                            ? probeTable(session, reader, table, request.freshNanos(), deadlineNanos)
-                            : readCurrentHashes(
-                                    session,
-                                    redisKeys -> reader.readHashes(redisKeys, maxRowCount),
-                                    decoder.getRedisKeys(),
-                                    request.freshNanos(),
-                                    deadlineNanos);
-                    discardIfSilent(connection, replies, System.nanoTime());
-                    return replies;
-                })
-                .orTimeout(Math.max(timeout.toNanos(), MIN_CONNECTION_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS)
+                            redisKeys -> reader.readHashes(redisKeys, maxRowCount),
+                            decoder.getRedisKeys(),
+                            request.freshNanos(),
+                            deadlineNanos);
+            discardIfSilent(connection, replies, reader);
+            return replies;
+        });
+        CompletableFuture<List<HashReply>> monitoredRead = limitRead(
+                        read, openedReader, Math.max(timeout.toNanos(), MIN_CONNECTION_TIMEOUT.toNanos()))
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         lastReplyNanos = System.nanoTime();
                         isReplacementAllowed.set(true);
-                    } else if (mayBeBrokenConnection(failure)) {
+                    } else if (connection.isCompletedExceptionally() || mayBeBrokenConnection(failure)) {
                         connector.discardConnection(connection);
                     }
-                })
-                .copy()
-                .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                });
+        return limitRead(monitoredRead.copy(), openedReader, timeout.toNanos())
                 .exceptionally(failure -> {
                     throw translateFailure(failure);
                 })
@@ -200,20 +199,31 @@ public final class RedisSource implements LookupSource {
     }
 
     /** A connection stays open after the loss of its server's power, or of an address translation on the way. */
-    private void discardIfSilent(CompletableFuture<Session> connection, CompletableFuture<?> replies, long startNanos) {
-        var _ = replies.copy()
-                .orTimeout(
-                        startNanos + RedisConnector.SILENCE_TIMEOUT.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
+    private void discardIfSilent(
+            CompletableFuture<Session> connection, CompletableFuture<?> replies, HashReader reader) {
+        var _ = Futures.failAtDeadline(
+                        replies.copy(),
+                        () -> (reader.isAwaitingServer()
+                                        ? reader.findSilenceStartNanos()
+                                        : Math.max(reader.findSilenceStartNanos(), lastReplyNanos))
+                                + RedisConnector.SILENCE_TIMEOUT.toNanos())
                 .whenComplete((_, _) -> {
-                    if (replies.isDone()) {
-                        return;
-                    }
-                    if (lastReplyNanos - startNanos > 0) {
-                        discardIfSilent(connection, replies, lastReplyNanos);
-                    } else if (isReplacementAllowed.getAndSet(false)) {
+                    if (!replies.isDone() && isReplacementAllowed.getAndSet(false)) {
                         connector.discardConnection(connection);
                     }
                 });
+    }
+
+    /** A server answers in order, so {@code read} may exceed {@code timeoutNanos} while its servers answer earlier pipelines. */
+    private static <T> CompletableFuture<T> limitRead(
+            CompletableFuture<T> read, CompletableFuture<HashReader> reader, long timeoutNanos) {
+        long deadlineNanos = System.nanoTime() + timeoutNanos;
+        long maxSilenceNanos = Math.min(timeoutNanos, RedisConnector.SILENCE_TIMEOUT.toNanos());
+        return Futures.failAtDeadline(
+                read,
+                () -> reader.isDone()
+                        ? Math.max(deadlineNanos, reader.join().findSilenceStartNanos() + maxSilenceNanos)
+                        : deadlineNanos);
     }
 
     private RedisTable findTable(Projection projection) {
@@ -228,11 +238,12 @@ public final class RedisSource implements LookupSource {
                                 .formatted(projection.tableName())));
     }
 
-    /** A recent reply shows that the connection to one server works. In a cluster, another node may be silent. */
+    /** A recent reply shows that the connection to one server works. In a cluster, another node may be silent. NOPERM is a reply. */
     private boolean mayBeBrokenConnection(Throwable failure) {
         return (Throwables.getRootCause(failure) instanceof TimeoutException && !configuration.cluster())
                 ? System.nanoTime() - lastReplyNanos >= MIN_CONNECTION_TIMEOUT.toNanos()
-                : translateFailure(failure).getCode() != ErrorCode.INVALID_VALUE;
+                : translateFailure(failure).getCode() != ErrorCode.INVALID_VALUE
+                        && !HashReader.isErrorReply(failure, "NOPERM");
     }
 
     private ZaffreException translateFailure(Throwable failure) {

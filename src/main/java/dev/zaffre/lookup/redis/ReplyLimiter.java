@@ -19,12 +19,29 @@ final class ReplyLimiter {
     @GuardedBy("this")
     private long inFlightByteCount;
 
+    private volatile long lastReplyNanos = System.nanoTime();
+    /** When the pipeline of the last reply was sent. */
+    private volatile long lastSendNanos = lastReplyNanos;
+
     ReplyLimiter(long maxByteCount) {
         this.maxByteCount = maxByteCount;
     }
 
     long getMaxByteCount() {
         return maxByteCount;
+    }
+
+    long getLastReplyNanos() {
+        return lastReplyNanos;
+    }
+
+    long getLastSendNanos() {
+        return lastSendNanos;
+    }
+
+    void recordReply(long sendNanos) {
+        lastSendNanos = sendNanos;
+        lastReplyNanos = System.nanoTime();
     }
 
     /** Returns the size of the largest pipeline that would start at once without exceeding the limit. */

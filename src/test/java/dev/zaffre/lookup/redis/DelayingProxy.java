@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class DelayingProxy implements AutoCloseable {
     final AtomicInteger connectionCount = new AtomicInteger();
     volatile Duration requestDelay = Duration.ZERO;
+    /** The requests of this many connections, in the order of their opening, are discarded. */
+    volatile int halfOpenConnectionCount;
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final List<String> requests = new CopyOnWriteArrayList<>();
@@ -24,8 +26,8 @@ final class DelayingProxy implements AutoCloseable {
             try {
                 while (true) {
                     Socket client = listener.accept();
-                    connectionCount.incrementAndGet();
-                    Thread.startVirtualThread(() -> forwardRequests(client, serverPort, handshakeDelay));
+                    int index = connectionCount.getAndIncrement();
+                    Thread.startVirtualThread(() -> forwardRequests(client, index, serverPort, handshakeDelay));
                 }
             } catch (IOException _) {
                 // The listener is closed.
@@ -47,13 +49,16 @@ final class DelayingProxy implements AutoCloseable {
         listener.close();
     }
 
-    private void forwardRequests(Socket client, int serverPort, Duration handshakeDelay) {
+    private void forwardRequests(Socket client, int connectionIndex, int serverPort, Duration handshakeDelay) {
         try (client;
                 Socket server = new Socket(listener.getInetAddress(), serverPort)) {
             Thread.sleep(handshakeDelay);
             Thread.startVirtualThread(() -> forwardReplies(server, client));
             byte[] buffer = new byte[1 << 16];
             for (int length; (length = client.getInputStream().read(buffer)) > 0; ) {
+                if (connectionIndex < halfOpenConnectionCount) {
+                    continue;
+                }
                 Thread.sleep(requestDelay);
                 server.getOutputStream().write(buffer, 0, length);
                 requests.add(new String(buffer, 0, length, UTF_8));

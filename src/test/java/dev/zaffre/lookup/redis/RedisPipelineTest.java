@@ -4,6 +4,7 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.lookup.redis.RedisConnector.Session;
 import io.lettuce.core.cluster.SlotHash;
 import java.io.IOException;
@@ -12,8 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +41,62 @@ class RedisPipelineTest extends RedisSourceFixture {
 
             assertThat(joinProfiles(List.of(1L), "name")).containsExactly(Arrays.asList((Object) null));
             assertThat(proxy.connectionCount).hasValue(connectionCount);
+        }
+    }
+
+    @Test
+    void aReadMayExceedItsTimeoutWhileTheServerAnswers() throws IOException {
+        RedisServer server = startServer();
+        server.runCommands("HSET p:1 undeclared x");
+        try (DelayingProxy proxy = new DelayingProxy(server.port, Duration.ZERO)) {
+            startService(
+                    "\"endpoints\": [\"redis://:%s@127.0.0.1:%d\"]".formatted(RedisServer.PASSWORD, proxy.getPort()),
+                    Map.of("lookup.timeout", "4s", "lookup.hedge_delay", "1h"));
+            waitUntil("the client has connected", this::canLookUp);
+            proxy.requestDelay = Duration.ofMillis(1100);
+
+            assertThat(joinProfiles(List.of(1L), "name")).containsExactly(Arrays.asList((Object) null));
+        }
+    }
+
+    @Test
+    void aRefusedKeyDoesNotCloseTheSharedConnection() throws IOException {
+        RedisServer server = startRestrictedService("+hkeys resetkeys ~p:0");
+        waitUntil("the client has connected", this::canLookUp);
+        server.runCommands("ACL SETUSER reader resetpass >changed");
+
+        assertLookupFails(List.of(1L), "name", "NOPERM");
+
+        assertThat(canLookUp()).as("a lookup on the authenticated connection").isTrue();
+    }
+
+    @Test
+    void aHalfOpenConnectionToOnePrimaryIsReplacedWhileAnotherAnswers() throws IOException {
+        startCluster(2);
+        RedisServer first = servers.getFirst();
+        try (DelayingProxy proxy = new DelayingProxy(servers.getLast().port, Duration.ZERO)) {
+            servers.getLast().runCommands("CONFIG SET cluster-announce-port " + proxy.getPort());
+            waitUntil(
+                    "the endpoint lists the proxy",
+                    () -> first.runCommands("CLUSTER NODES").contains(":" + proxy.getPort() + "@"));
+            startService(
+                    "\"cluster\": true, \"endpoints\": [\"" + first.getUri() + "\"]",
+                    Map.of("lookup.timeout", "1h", "lookup.max_in_flight_requests", "1000"));
+            waitUntil("the client has connected", this::canLookUp);
+            proxy.halfOpenConnectionCount = proxy.connectionCount.get();
+            List<Long> keys = LongStream.range(0, 4).boxed().toList();
+            CompletableFuture<List<List<Object>>> firstResult = new CompletableFuture<>();
+
+            waitUntil("one of the lookups that start every second has ended", () -> {
+                var _ = CompletableFuture.supplyAsync(() -> joinProfiles(keys, "age"), BlockingTasks::start)
+                        .thenAccept(firstResult::complete);
+                return firstResult
+                        .thenApply(_ -> true)
+                        .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                        .join();
+            });
+
+            assertThat(firstResult.join()).isEmpty();
         }
     }
 
