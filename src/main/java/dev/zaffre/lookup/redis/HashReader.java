@@ -132,10 +132,6 @@ final class HashReader implements AutoCloseable {
                 .orElseGet(() -> lastWaitEndNanos);
     }
 
-    boolean isAwaitingServer() {
-        return !pendingReplies.isEmpty();
-    }
-
     private void trackReply(ReplyLimiter limiter, CompletableFuture<?> reply, boolean isSent) {
         PendingReply pending = new PendingReply(limiter, reply, System.nanoTime(), isSent);
         pendingReplies.add(pending);

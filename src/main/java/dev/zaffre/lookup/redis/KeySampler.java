@@ -7,11 +7,12 @@ import com.google.common.primitives.Longs;
 import dev.zaffre.common.Futures;
 import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.api.StatefulRedisConnection;
-import io.lettuce.core.api.async.RedisKeyAsyncCommands;
 import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
+import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** Finds one Redis key of a table among a bounded number of replies to RANDOMKEY. */
@@ -19,14 +20,12 @@ final class KeySampler {
     private static final int FIRST_SAMPLE_SIZE = 8;
     private static final int LAST_SAMPLE_SIZE = 512;
 
-    private final RedisKeyAsyncCommands<byte[], byte[]> commands;
+    private final StatefulConnection<byte[], byte[]> connection;
     private final RedisTable table;
 
     KeySampler(StatefulConnection<byte[], byte[]> connection, RedisTable table) {
         this.table = table;
-        commands = connection instanceof StatefulRedisClusterConnection<byte[], byte[]> cluster
-                ? cluster.async()
-                : ((StatefulRedisConnection<byte[], byte[]>) connection).async();
+        this.connection = connection;
     }
 
     /** Returns at most one key. An empty result does not show that the table is empty. */
@@ -35,10 +34,8 @@ final class KeySampler {
     }
 
     private CompletableFuture<List<byte[]>> findKey(int sampleSize) {
-        List<CompletableFuture<byte[]>> replies = Stream.generate(
-                        () -> commands.randomkey().toCompletableFuture())
-                .limit(sampleSize)
-                .toList();
+        List<CompletableFuture<byte[]>> replies =
+                Stream.generate(this::fetchRandomKey).limit(sampleSize).toList();
         return Futures.whenAllSucceed(replies).thenCompose(_ -> {
             List<byte[]> keys = replies.stream()
                     .map(CompletableFuture::join)
@@ -49,6 +46,23 @@ final class KeySampler {
                     ? findKey(LAST_SAMPLE_SIZE)
                     : CompletableFuture.completedFuture(keys);
         });
+    }
+
+    /** A cluster's client would also choose among the replicas, which may be down. */
+    private CompletableFuture<byte[]> fetchRandomKey() {
+        if (!(connection instanceof StatefulRedisClusterConnection<byte[], byte[]> cluster)) {
+            return ((StatefulRedisConnection<byte[], byte[]>) connection)
+                    .async()
+                    .randomkey()
+                    .toCompletableFuture();
+        }
+        List<RedisClusterNode> primaries = cluster.getPartitions().stream()
+                .filter(node -> !node.hasNoSlots())
+                .toList();
+        return cluster.getConnectionAsync(primaries
+                        .get(ThreadLocalRandom.current().nextInt(primaries.size()))
+                        .getNodeId())
+                .thenCompose(primary -> primary.async().randomkey());
     }
 
     /** Returns whether some value of the key column has {@code redisKey}. */

@@ -202,11 +202,7 @@ public final class RedisSource implements LookupSource {
     private void discardIfSilent(
             CompletableFuture<Session> connection, CompletableFuture<?> replies, HashReader reader) {
         var _ = Futures.failAtDeadline(
-                        replies.copy(),
-                        () -> (reader.isAwaitingServer()
-                                        ? reader.findSilenceStartNanos()
-                                        : Math.max(reader.findSilenceStartNanos(), lastReplyNanos))
-                                + RedisConnector.SILENCE_TIMEOUT.toNanos())
+                        replies.copy(), () -> reader.findSilenceStartNanos() + RedisConnector.SILENCE_TIMEOUT.toNanos())
                 .whenComplete((_, _) -> {
                     if (!replies.isDone() && isReplacementAllowed.getAndSet(false)) {
                         connector.discardConnection(connection);

@@ -70,8 +70,9 @@ class RedisPipelineTest extends RedisSourceFixture {
         assertThat(canLookUp()).as("a lookup on the authenticated connection").isTrue();
     }
 
-    @Test
-    void aHalfOpenConnectionToOnePrimaryIsReplacedWhileAnotherAnswers() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHalfOpenConnectionToOnePrimaryIsReplacedWhileAnotherAnswers(boolean hasDataConnection) throws IOException {
         startCluster(2);
         RedisServer first = servers.getFirst();
         try (DelayingProxy proxy = new DelayingProxy(servers.getLast().port, Duration.ZERO)) {
@@ -83,8 +84,11 @@ class RedisPipelineTest extends RedisSourceFixture {
                     "\"cluster\": true, \"endpoints\": [\"" + first.getUri() + "\"]",
                     Map.of("lookup.timeout", "1h", "lookup.max_in_flight_requests", "1000"));
             waitUntil("the client has connected", this::canLookUp);
-            proxy.halfOpenConnectionCount = proxy.connectionCount.get();
             List<Long> keys = LongStream.range(0, 4).boxed().toList();
+            if (hasDataConnection) {
+                assertThat(joinProfiles(keys, "age")).isEmpty();
+            }
+            proxy.halfOpenConnectionCount = proxy.connectionCount.get();
             CompletableFuture<List<List<Object>>> firstResult = new CompletableFuture<>();
 
             waitUntil("one of the lookups that start every second has ended", () -> {

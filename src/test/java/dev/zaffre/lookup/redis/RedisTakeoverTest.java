@@ -152,6 +152,22 @@ class RedisTakeoverTest extends RedisSourceFixture {
                 () -> canLookUp() && !hasPollingClient(removed) && hasPollingClient(remaining));
     }
 
+    @Test
+    void keysAreSampledWhileAReplicaIsDown() throws IOException {
+        startCluster(1);
+        RedisServer replica = startReplica();
+        connectToPrimary();
+        servers.getFirst().runCommands("HSET p:1 age 1");
+        replica.close();
+
+        try (RedisConnector connector = new RedisConnector(configuration, 1 << 20)) {
+            KeySampler sampler = new KeySampler(
+                    connector.getConnection().join().connection(),
+                    configuration.tables().getFirst());
+            assertThat(sampler.findKey().join()).hasSize(1);
+        }
+    }
+
     private static boolean hasPollingClient(RedisServer server) {
         return server.runCommands("CLIENT LIST").contains("cmd=cluster|nodes");
     }
