@@ -16,6 +16,8 @@ the decision; `docs/` describes the product. Most figures here come from a heavi
 
 One entry for each: who found it, how it showed, its cause, the fix, its cost and its test.
 
+- [A half-open connection to one Redis primary was replaced late](half-open-redis-primary.md)
+- [A query that Redis refused failed other queries](redis-refusal-failed-other-queries.md)
 - [A REAL matched decimal array elements that it does not equal](real-compared-with-array.md)
 - [A cached string chunk failed a repeated query](cached-strings-failed-repeated-query.md)
 - [A cancelled search kept its thread](kernel-cancellation.md)
@@ -76,6 +78,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A recovery lost confirmed changes](recovery-lost-confirmed-changes.md)
 - [A Redis user without HLEN was refused](redis-user-without-hlen-was-refused.md)
 - [A removed Redis Cluster node supplied a worker's topology](removed-redis-node-supplied-topology.md)
+- [A removed Redis replica stayed connected](removed-redis-replica-stayed-connected.md)
 - [A repeated `cluster start` undid table commands](cluster-start-undid-table-commands.md)
 - [A repeated append changed rows after a delete and a drain](repeated-append-after-delete-and-drain.md)
 - [A repeated append was stored twice after a new column or a drain](repeated-append-stored-twice.md)
@@ -99,8 +102,10 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A short regular expression exhausted the heap](regex-size.md)
 - [A silent coordinator stopped the repair of copies](silent-coordinator-stopped-repairs.md)
 - [A silent Redis primary held the reply bytes of the others](silent-redis-primary-held-reply-bytes.md)
+- [A slow link to Redis failed lookups](slow-redis-link-failed-lookups.md)
 - [A slow Redis server failed lookups](slow-redis-server-failed-lookups.md)
 - [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
+- [A stopped Redis replica made NOT IN with a NULL unsupported](stopped-redis-replica-refused-not-in.md)
 - [A string filter made a lookup join UNSUPPORTED](string-filter-scanned-lookup-table.md)
 - [A subquery's alias hid the columns of an outer table](shadowed-table-alias.md)
 - [A substitute with the last copy was drained](drain-ignored-hung-substitute.md)
@@ -109,6 +114,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A suspension failed a sort if the coordinator's disk was full](suspension-with-a-full-disk.md)
 - [A takeover by a distant Redis replica went unnoticed](takeover-by-distant-redis-replica.md)
 - [A takeover by a restarted Redis replica went unnoticed](takeover-by-restarted-redis-replica.md)
+- [A takeover went unnoticed during a handshake with a Redis replica](takeover-during-redis-handshake.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
 - [A test freed memory during a read](test-freed-memory-during-a-read.md)
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)

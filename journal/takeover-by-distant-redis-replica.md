@@ -8,10 +8,10 @@ started again. The replica counted as silent forever.
 
 **Fix.** A probe may take 8 s. At 450 ms and at 900 ms, the queries now fail with `LOOKUP_FAILED`.
 
-**What remains.** A query waits only 1 s for a new connection, so it can miss a takeover while that handshake runs. A paused replica also
+**What remained.** A query waited only 1 s for a new connection, so it could miss a takeover during that handshake. A paused replica also
 accepts TCP connections, so waiting for the whole probe would delay a query by 8 s of the 11 s of `lookup.timeout` whenever a replica falls
-silent. Waiting only while handshake bytes arrive needs a handler in the client's channel; that was not tried.
+silent. Waiting only while handshake bytes arrive needs a handler in the client's channel; [that came later](takeover-during-redis-handshake.md).
 
 **Cost.** A handshake that a network outage interrupts is repeated after 8 s instead of 2 s.
 
-**Tests.** `RedisTakeoverTest.aTakeoverByAReplicaWithASlowHandshakeIsNoticed`; `aTakeoverDuringASlowHandshakeIsNoticed` is expected to fail.
+**Tests.** `RedisTakeoverTest.aTakeoverByAReplicaWithASlowHandshakeIsNoticed`.
