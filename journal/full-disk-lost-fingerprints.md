@@ -14,12 +14,19 @@ The same query returns its 2M distinct rows.
 **Still open.** Larger results lose their fingerprints with a full disk. To drop n delivered rows that recur in any order, a coordinator needs space that grows
 with n. Without any, it could only stop the query until the disk has room, or sort every result by all columns, which [failed streamed results](added-sort-failed-streamed-results.md).
 
-Fingerprints still do not count towards `execution.spill_limit`. These designs were examined and not built, because each replaces an excess of disk space with a failed or stuck query:
+Fingerprints still do not count towards `execution.spill_limit`. Each of these designs replaces an excess of disk space with a failed or stuck query:
 
 | at the limit | consequence |
 | --- | --- |
 | Discard the fingerprints | A worker's loss, or a preemption by another query, fails a result that resumes today |
 | Fail the query | A result that the workers can sort or aggregate fails, because the coordinator has the rows of all of them |
 | Let spills wait | A suspended result keeps its fingerprints until it expires. If its own root task spills, it waits for itself |
+
+**Two failed attempts.** Both were prototypes, run with heaps of 96 MB and an aggregation with 1.2M groups, and both were dropped.
+
+| attempt | case | without it | with it |
+| --- | --- | --- | --- |
+| Account the log and its table to `SpillSpace`, up to half of the limit, and use the heap beyond | `execution.spill_limit=16MB` on the coordinator, and a worker killed after 880,000 rows | All rows | `WORKER_LOST` at row 980,000 |
+| Pause the result before its fingerprints fit neither on the disk nor in the heap | The coordinator's disk stays full, and no worker is lost | All rows | No page after row 420,000 |
 
 **Tests.** `FingerprintLogTest.theHeapTakesWhatTheDiskRefusesUntilTheLogIsClosed`. That class also has both expected failures.

@@ -1,6 +1,6 @@
 # Idle results that cannot be recomputed keep their space
 
-**Found** while [the suspension of sorts](idle-sorts-blocked-large-queries.md) was designed. This is an analysis; no code was changed.
+**Found** while [the suspension of sorts](idle-sorts-blocked-large-queries.md) was designed. Two analyses without code preceded the partial fix below.
 
 Take a sort by a lookup column whose client has read one page, and whose other rows do not fit in the spool. If the store changes, a new attempt may put a
 delivered row after that page, and an undelivered one before it. No choice of its rows then continues the page in order with each row once. The worker's
@@ -26,4 +26,23 @@ A second review looked for a small fix and found none. It wrote no code for thes
 | For an export that lookups filter, deliver only complete splits, so that no attempt repeats a part of one | The coordinator would have to hold the output of every running split outside the spool's limit, and the first page would wait for a split |
 | For the same export, continue each split after the last scanned row that was spooled | It is sound, but batches and frame tags count output rows only. Every operator of the chain and the protocol would have to carry the scan's row index |
 
-**Tests.** `SortBoundariesTest` and `SpillSpaceTest` have the expected failures.
+**Partial fix.** When a drain or a rejected query needs the workers, the root task reads the remainder into the coordinator's spill space
+(`BufferingSink`). Once it has every row, it releases the workers and ignores their loss. No row is recomputed, and no limit is exceeded.
+
+Three workers had `worker.memory_limit=32MB`, and `execution.spill_limit=30MB` where space mattered. The spool had 20MB. A client read one page of a sort by a
+lookup column with 1.15M rows, which held 25 to 39 MB of the workers' spill space. In each case it later got all its rows, once and in order.
+
+| case | before | after |
+| --- | --- | --- |
+| `cluster drain` | Still waiting after 30 s | 3.3 s |
+| A suspended sort that needs the space | No page in 30 s, at row 120,010 of 1.2M | All rows in 10 s |
+
+A first version ignored only the drained worker's disconnection. The attempt restarted until the workers' failure reports were ignored too, and the
+drain took 28 s until the workers were released early.
+
+**Cost.** The coordinator holds the remainder (27 MB above) until the query's last row is spooled, and the spills of other root tasks cannot take
+that space. A result therefore stops reading ahead when it holds as much as remains for optional spills.
+
+**Still open.** A remainder that does not fit there keeps its workers, with all three symptoms.
+
+**Tests.** `BufferingSinkTest`. `SortBoundariesTest` and `SpillSpaceTest` have the expected failures.

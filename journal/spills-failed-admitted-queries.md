@@ -29,6 +29,12 @@ all with floating-point sums and `random()`: two sorts, two windows, and four un
 
 **A failed attempt.** Above a fraction of the spill limit, such a query paused for up to 30 s at a time while an older one held space.
 With a fraction of 50%, one of the four unions still failed; with 15%, on busier cores, all four did. A paused query keeps what it holds, and whether
-memory or spill space ended those attempts was not determined. The change was dropped. Delaying the first row until every branch has read its input is untried.
+memory or spill space ended those attempts was not determined. The change was dropped.
 
-**Tests.** `SpillSpaceTest`, `MemoryArbiterTest.aQueryThatIsNotRestartableTakesTheMemoryOfAnother`.
+**Fix for unions.** `BufferingSink` withholds the rows of an unrepeatable union until each branch that is not a plain scan has sent a frame. Until then,
+a restart costs only time. With three workers (`worker.memory_limit=32MB`, `execution.spill_limit=30MB`) and 1.2M rows, five of six such unions failed with
+`WORKER_LOST` before, and none after. The first page of such a union now waits for its slowest aggregation: 1.5 to 7.9 s instead of 0.3 to 3.6 s.
+A branch without rows sends no frame, so the wait also ends at 64 MB of withheld rows, or without spill space on the coordinator. Beyond that, and for a query
+that still grows after its first rows, the bug remains.
+
+**Tests.** `SpillSpaceTest`, `BufferingSinkTest`, `MemoryArbiterTest.aQueryThatIsNotRestartableTakesTheMemoryOfAnother`.

@@ -13,6 +13,7 @@ Sorts with `random()` over a scan, like those of this case, are now [repeatable]
 
 **Still open.** A sort over lookups or floating-point sums can take the space while another is suspended for a third query. The suspended one then waits, and
 does not fail. If only one of the two fits, one must wait for the other's idle client or be dropped: keeping the space free for the suspended sort only
-moves the wait to the other admitted query, so I did not build that. `SpillSpaceTest` has the expected failure.
+moves the wait to the other admitted query, so I did not build that. The other sort now
+[moves to its coordinator](idle-unrepeatable-results.md) if it fits there. `SpillSpaceTest` has the expected failure.
 
 **Test.** `SpoolTargetTest.anIdleSortIsSuspendedOnlyForQueriesThatReleaseTheirWorkers`.

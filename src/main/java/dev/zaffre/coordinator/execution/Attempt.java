@@ -47,6 +47,7 @@ final class Attempt {
     private final DispatchTree tree;
     private final LocalAttempt rootTask;
     private final CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
+    private volatile @Nullable CompletableFuture<Usage> releasedUsage;
     private @Nullable CompletableFuture<Usage> finalUsage;
 
     /** Opens the sink of the root task. */
@@ -117,7 +118,9 @@ final class Attempt {
 
     /** Requests the usage so far from the workers. */
     CompletableFuture<Usage> collectUsage() {
-        return addRootStatistics(tree.collectUsage(ControlMessages.GET_USAGE), rootTask.observeUsage());
+        CompletableFuture<Usage> usage = releasedUsage;
+        return addRootStatistics(
+                usage != null ? usage : tree.collectUsage(ControlMessages.GET_USAGE), rootTask.observeUsage());
     }
 
     /**
@@ -127,13 +130,21 @@ final class Attempt {
      */
     CompletableFuture<Usage> release() {
         if (finalUsage == null) {
-            CompletableFuture<Usage> usage = DispatchTree.sumUsage(
-                    tree.getChildren().stream().map(this::releaseRange).toList());
+            CompletableFuture<Usage> usage = releaseWorkers();
             rootTask.cancel();
             rootTask.getEnd().join();
             finalUsage = addRootStatistics(usage, rootTask.getUsage());
         }
         return finalUsage;
+    }
+
+    /** Like {@link #release}, but the root task continues. Any thread may call it. */
+    synchronized CompletableFuture<Usage> releaseWorkers() {
+        if (releasedUsage == null) {
+            releasedUsage = DispatchTree.sumUsage(
+                    tree.getChildren().stream().map(this::releaseRange).toList());
+        }
+        return releasedUsage;
     }
 
     private static CompletableFuture<Usage> addRootStatistics(CompletableFuture<Usage> workerUsage, Usage rootUsage) {

@@ -49,13 +49,15 @@ final class AttemptGroup implements AttemptRace.Cluster {
      * @param confirmation whether the lookup versions of the attempts are current
      * @param canReschedule see {@link AttemptRace.Cluster#canReschedule}
      * @param isResumable whether the attempts may be abandoned also after one has committed
+     * @param inputEnd completes when a {@link BufferingSink} has all remaining rows, so that it needs no worker
      */
     record Owner(
             Function<OperatorContext, FrameSink> resultSink,
             CompletableFuture<Void> acknowledgement,
             CompletableFuture<Boolean> confirmation,
             BooleanSupplier canReschedule,
-            boolean isResumable) {}
+            boolean isResumable,
+            CompletableFuture<?> inputEnd) {}
 
     private final ExecutionServices services;
     private final AttemptPlacement placement;
@@ -104,7 +106,7 @@ final class AttemptGroup implements AttemptRace.Cluster {
     /** Handles a worker that is dropped or suspected. */
     void handleLoss(int attemptIndex, WorkerSession worker) {
         int workerIndex = placement.view().findIndex(worker);
-        if (workerIndex != WorkerStates.NO_WORKER) {
+        if (workerIndex != WorkerStates.NO_WORKER && !owner.inputEnd().isDone()) {
             events.add(
                     worker.getConnection().isOpen()
                             ? new AttemptEvent.WorkerUnresponsive(workerIndex)
@@ -116,6 +118,9 @@ final class AttemptGroup implements AttemptRace.Cluster {
     }
 
     void handleReport(int attemptIndex, Connection reporter, Failure failure) {
+        if (owner.inputEnd().isDone()) {
+            return;
+        }
         List<WorkerSession> members = placement.view().getMembers();
         CompletableFuture<?> diagnosis = members.stream()
                 .filter(peer -> peer.getAddress().equals(failure.unreachablePeer()))
@@ -217,6 +222,7 @@ final class AttemptGroup implements AttemptRace.Cluster {
         var _ = attempt.startWorkers(
                         (workerIndex, failure) -> events.add(new AttemptEvent.Failed(index, workerIndex, failure)))
                 .thenRun(() -> owner.acknowledgement().complete(null));
+        var _ = owner.inputEnd().thenCompose(_ -> attempt.releaseWorkers());
         rootStarter.execute(() -> {
             var _ = attempt.startRoot()
                     .whenComplete((_, failure) -> events.add(

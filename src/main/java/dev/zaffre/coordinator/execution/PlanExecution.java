@@ -17,6 +17,8 @@ import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerStates;
+import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.lookup.VersionChecker;
 import dev.zaffre.plan.Expression.Literal;
@@ -452,13 +454,35 @@ final class PlanExecution {
 
     private AttemptGroup.Owner createOwner(
             LayoutRequest request, ResultTarget target, Permit permit, VersionChecker.Check versionCheck) {
+        CompletableFuture<Void> inputEnd = new CompletableFuture<>();
         return new AttemptGroup.Owner(
-                context -> new PermitReleasingSink(target.openSink(context), permit),
+                context -> addBuffering(
+                        new PermitReleasingSink(target.openSink(context), permit), context, target, inputEnd),
                 acknowledgement,
                 versionCheck.confirmation(),
                 () -> retries.allowsRescheduling(getTimeSince(attemptStartNanos))
                         && canAvoidWorkers(request, WorkerSession::isLost),
-                target.isRetrySafe());
+                target.isRetrySafe(),
+                inputEnd);
+    }
+
+    private FrameSink addBuffering(
+            FrameSink sink, OperatorContext context, ResultTarget target, CompletableFuture<Void> inputEnd) {
+        if (!(target instanceof SpoolTarget) || !getWorkload().hasUnrepeatableResult()) {
+            return sink;
+        }
+        return new BufferingSink(
+                sink, context, BufferingSink.listBlockingBranches(plan), () -> areWorkersNeeded(target), () -> {
+                    inputEnd.complete(null);
+                    tables.releaseWorkers(findAvoidableDrainedWorkers());
+                });
+    }
+
+    /** Returns whether a drain or another query waits for workers that hold the rows for which {@code target} has no space. */
+    private boolean areWorkersNeeded(ResultTarget target) {
+        return !target.hasSpace()
+                && ((services.memoryShortage().requiresSuspension() && target.mayRetainWorkers())
+                        || !findAvoidableDrainedWorkers().isEmpty());
     }
 
     private Map<Integer, List<List<Literal>>> chooseBounds(TaskLayout layout) {

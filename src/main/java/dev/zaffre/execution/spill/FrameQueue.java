@@ -59,6 +59,10 @@ public final class FrameQueue implements AutoCloseable {
         entries.add(new Entry(bytes));
     }
 
+    public long getResidentBytes() {
+        return residentBytes;
+    }
+
     /** Returns the I/O that is running, or throws the failure of the last one. */
     public @Nullable CompletableFuture<?> getBlocker() {
         if (transfer == null) {
