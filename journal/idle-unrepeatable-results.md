@@ -35,6 +35,7 @@ lookup column with 1.15M rows, which held 25 to 39 MB of the workers' spill spac
 | case | before | after |
 | --- | --- | --- |
 | `cluster drain` | Still waiting after 30 s | 3.3 s |
+| A new aggregation that needs the space | No row in 30 s | 11.5 s |
 | A suspended sort that needs the space | No page in 30 s, at row 120,010 of 1.2M | All rows in 10 s |
 
 A first version ignored only the drained worker's disconnection. The attempt restarted until the workers' failure reports were ignored too, and the

@@ -34,6 +34,7 @@ memory or spill space ended those attempts was not determined. The change was dr
 **Fix for unions.** `BufferingSink` withholds the rows of an unrepeatable union until each branch that is not a plain scan has sent a frame. Until then,
 a restart costs only time. With three workers (`worker.memory_limit=32MB`, `execution.spill_limit=30MB`) and 1.2M rows, five of six such unions failed with
 `WORKER_LOST` before, and none after. The first page of such a union now waits for its slowest aggregation: 1.5 to 7.9 s instead of 0.3 to 3.6 s.
+A second run on overloaded cores had no failure either, with first pages after 8 to 32 s and up to 142 restarts.
 A branch without rows sends no frame, so the wait also ends at 64 MB of withheld rows, or without spill space on the coordinator. Beyond that, and for a query
 that still grows after its first rows, the bug remains.
 
