@@ -13,6 +13,9 @@ with every row of the remaining keys once.
 
 **Cost.** The coordinator decodes these results and writes 8 bytes for each row. Reading about 1.07M rows took 1,240 ms instead of 1,089, as the median of seven runs on a loaded machine.
 
+**A regression.** An independent test of this fix got 67,771 duplicates with `random()` above the join: a changed key shifts the positions from which the values are
+drawn, so no row matched. Such a plan, and one that joins a subquery, again resumes only by position. `ResultSequencesTest.spooledRowsMustRecurIfLookupsShiftRandomValues` shows it.
+
 **Still open.** Without the key in the result, equal rows may belong to different keys, so a match could silently drop the row of an unchanged key. That needs a hidden
 column, which the coordinator would have to remove from every frame; it was not implemented. Sorts, limits, unions and joins on lookup columns do not resume after a change either.
 

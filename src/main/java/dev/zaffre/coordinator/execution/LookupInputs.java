@@ -39,7 +39,9 @@ final class LookupInputs {
     private boolean tryAddStep(PlanNode step) {
         List<Integer> outputIds = new ArrayList<>();
         switch (step) {
-            case PlanNode.Scan _, PlanNode.RandomColumn _ -> outputIds.addAll(columnIds);
+            case PlanNode.Scan _ -> {}
+            // A random value depends on the row's position, which an earlier lookup may shift.
+            case PlanNode.RandomColumn _ when requiredIds.isEmpty() -> outputIds.addAll(columnIds);
             case PlanNode.LookupJoin join -> {
                 requiredIds.add(columnIds.get(join.probeKey()));
                 requiredIds.addAll(listOperandIds(join.residual()));

@@ -90,7 +90,7 @@ final class ResultSequences {
         if (columnsByInput.size() == inputs.size()) {
             columnsByInput.forEach(unhashedColumns::or);
             inputs.forEach(input -> repeatableFragmentIds.set(input.id()));
-        } else if (inputs.size() == 1) {
+        } else if (inputs.size() == 1 && hasOnlyTableImages) {
             Optional<BitSet> columns = LookupInputs.findDependentColumns(inputs.getFirst());
             columns.ifPresent(unhashedColumns::or);
             mayOmitSpooledRows = columns.isPresent();

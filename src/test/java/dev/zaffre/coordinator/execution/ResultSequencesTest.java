@@ -201,6 +201,18 @@ class ResultSequencesTest {
                         .formatted(subquery));
     }
 
+    @ParameterizedTest
+    @CsvSource({"sale_id, true", "random(), false"})
+    void spooledRowsMustRecurIfLookupsShiftRandomValues(String item, boolean mayOmitRows) {
+        QueryPlan plan = new RandomSeeds(new Random(1))
+                .addSeeds(SortBoundariesTest.createPlan(
+                        "SELECT s.customer_id, segment, " + item
+                                + " FROM sales s JOIN customer_profile USING (customer_id)",
+                        "merge"));
+
+        assertThat(new ResultSequences(plan).mayOmitSpooledRows()).isEqualTo(mayOmitRows);
+    }
+
     private static QueryPlan removeLastSort(QueryPlan plan) {
         Fragment root = plan.getRoot();
         List<Fragment> fragments = new ArrayList<>(plan.fragments());
