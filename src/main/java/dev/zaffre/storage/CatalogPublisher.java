@@ -26,12 +26,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,7 +47,6 @@ final class CatalogPublisher {
             new RequestType<>("storage.prepare_tables", CatalogState.class, Empty.class);
 
     private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(5);
-    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Peer self;
@@ -64,7 +60,7 @@ final class CatalogPublisher {
     /** The changes that may have been committed, although the tables of this coordinator do not show them. */
     private final Set<Long> undecidedChangeIds = ConcurrentHashMap.newKeySet();
 
-    private final ReentrantLock commitLock = new ReentrantLock(true);
+    private final CommitBatcher batcher;
 
     CatalogPublisher(
             BlockingHandlers handlers,
@@ -80,6 +76,7 @@ final class CatalogPublisher {
         this.blobs = blobs;
         this.pins = pins;
         this.holdings = holdings;
+        batcher = new CommitBatcher(client);
         self = handlers.transport().getSelf();
         handlers.register(PREPARE_TABLES, (writer, state) -> {
             follower.prepareTables(state, writer);
@@ -93,7 +90,7 @@ final class CatalogPublisher {
         List<String> workerIds = listKnownWorkerIds();
         runningChangeIds.add(changeId);
         try {
-            var _ = commitRoot((root, generation) -> Optional.of(
+            var _ = batcher.commitRoot((root, generation) -> Optional.of(
                     addKnownWorkers(root, workerIds).withChange(new OpenChange(changeId, self, generation + 1))));
             return new CatalogChange(this, changeId, pins);
         } catch (RuntimeException e) {
@@ -132,7 +129,7 @@ final class CatalogPublisher {
 
     /** See {@link CatalogChange#confirmLatestTables}. */
     void confirmLatestVersion() {
-        var _ = commitRoot((_, _) -> Optional.empty());
+        var _ = batcher.commitRoot((_, _) -> Optional.empty());
     }
 
     /** Aborts the changes that have failed here, and those of the coordinators that have lost their leases. Blocks. */
@@ -155,7 +152,7 @@ final class CatalogPublisher {
         Set<Long> endedIds = undecidedChangeIds.stream()
                 .filter(id -> !runningChangeIds.contains(id))
                 .collect(Collectors.toSet());
-        var _ = commitRoot(
+        var _ = batcher.commitRoot(
                 (root, _) -> Optional.of(root.withoutChanges(this::isAbandoned)).filter(next -> !next.equals(root)));
         undecidedChangeIds.removeAll(endedIds);
     }
@@ -165,7 +162,7 @@ final class CatalogPublisher {
         List<String> workerIds = listKnownWorkerIds();
         CatalogState state = pins.getCurrent().getState();
         if (!Sets.union(Set.copyOf(state.workerIds()), state.drainedWorkerIds()).containsAll(workerIds)) {
-            var _ = commitRoot(
+            var _ = batcher.commitRoot(
                     (root, _) -> Optional.of(addKnownWorkers(root, workerIds)).filter(next -> !next.equals(root)));
         }
     }
@@ -222,7 +219,7 @@ final class CatalogPublisher {
         boolean isCommitted;
         undecidedChangeIds.add(changeId);
         try {
-            isCommitted = commitRoot((root, _) -> {
+            isCommitted = batcher.commitRoot((root, _) -> {
                 isOpen.set(root.isOpen(changeId));
                 return update.apply(root.state())
                         .filter(_ -> isOpen.get())
@@ -239,34 +236,5 @@ final class CatalogPublisher {
                     "The change was aborted while " + self.nodeId() + " had no catalog lease; repeat it");
         }
         return isCommitted;
-    }
-
-    /** Returns whether {@code update} had a result. Either way, it blocks until the latest version is confirmed. */
-    private boolean commitRoot(BiFunction<CatalogRoot, Long, Optional<CatalogRoot>> update) {
-        if (!Uninterruptibles.tryLockUninterruptibly(commitLock, LOCK_TIMEOUT)) {
-            throw new ZaffreException(ErrorCode.BUSY, "Earlier changes wait for a quorum: " + client.describeVoters());
-        }
-        CatalogClient.Commit commit;
-        try {
-            commit = awaitResult(
-                    client.commitValue(version -> update.apply(CatalogRoot.decode(version), version.generation())
-                            .map(CatalogRoot::encode)));
-        } finally {
-            commitLock.unlock();
-        }
-        var _ = awaitResult(commit.confirmation());
-        return commit.hasChangedValue();
-    }
-
-    /** The futures of a closed catalog never complete, so the wait ends with an interrupt. */
-    private static <T> T awaitResult(CompletableFuture<T> future) {
-        try {
-            return future.get();
-        } catch (ExecutionException e) {
-            throw ZaffreException.from(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new ZaffreException(ErrorCode.BUSY, "The coordinator is stopping", e);
-        }
     }
 }

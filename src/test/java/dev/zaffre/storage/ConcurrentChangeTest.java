@@ -14,14 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConcurrentChangeTest {
     /** The consecutive commits that fit in 15 s if a write of the catalog takes 0.3 s. */
     private static final int MAX_COMMIT_COUNT = 25;
 
     @Test
-    @ExpectedToFail(value = "Each change makes two commits of its own", withExceptions = AssertionError.class)
     void concurrentChangesShareCommits(@TempDir Path root) {
         DuckDb.writeParquet(root.resolve("source/a.parquet"), "SELECT 1 AS id");
         Source source = new Source(root.resolve("source").toString(), false, 1);
