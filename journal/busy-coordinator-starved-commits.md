@@ -18,7 +18,7 @@ Commits of each coordinator in a simulated minute of continuous commits:
 
 **Cost.** Up to 8% fewer commits in these runs. A coordinator that dies with priority delays the others by 1 s, or by four writes if that is longer.
 
-**Still open.** A change makes two commits, and the cluster makes one at a time: 16 concurrent changes make 32. With writes of 0.2 s, that is 14 s. Changes could share
+**Left open**, and [addressed later](concurrent-changes-share-commits.md). A change makes two commits, and the cluster makes one at a time: 16 concurrent changes make 32. With writes of 0.2 s, that is 14 s. Changes could share
 a commit, but each update is written for a generation of its own, and that was not tried.
 
-**Tests.** `CatalogProtocolTest.coordinatorsThatCommitContinuouslyDoNotStarveEachOther`. `ConcurrentChangeTest` has the expected failure.
+**Tests.** `CatalogProtocolTest.coordinatorsThatCommitContinuouslyDoNotStarveEachOther`.

@@ -29,7 +29,7 @@ after:
 
 Writes of up to 200 ms leave the timeouts unchanged. The test is `CatalogProtocolTest.votersWithSlowDisksElectALeaderThatStays`.
 
-## What stays open
+## Attempts to shorten elections
 
 An independent test saw 45 s of `BUSY` with 1 s for each `fsync`, which is 2 s for a write. The candidate's vote, the others' votes and
 the first entry are consecutive writes, which together with the detection of the loss exceed the lease of 7 s. Four attempts to shorten
@@ -43,4 +43,4 @@ the outage were simulated on 14 seeds, and none improved every case, so none was
 | Estimate the write time from one write during an election | 11 to 35 s | 0 to 36 s |
 | Let the voters campaign in turn | 15 to 19 s | 27 to 30 s |
 
-`CatalogProtocolTest.statementsContinueAfterALeadersLossIfWritesTakeSeconds` is expected to fail.
+Leases were later [renewed without a leader](slow-disks-expired-leases.md).

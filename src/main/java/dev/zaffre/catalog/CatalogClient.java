@@ -8,6 +8,7 @@ import dev.zaffre.catalog.Envelope.ApplyResponse;
 import dev.zaffre.catalog.Envelope.ClientMessage;
 import dev.zaffre.catalog.Envelope.LogResponse;
 import dev.zaffre.catalog.Envelope.RecoveryResponse;
+import dev.zaffre.catalog.Envelope.ValidationResponse;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
@@ -45,6 +46,7 @@ public final class CatalogClient {
     private final VersionListener listener;
     private final Predicate<CatalogVersion> hasTables;
     private final LogClient log;
+    private final LeaseValidator validator;
     private final LeaseManager leases;
     private final Confirmations confirmations;
     private final VoterManager voters;
@@ -68,7 +70,8 @@ public final class CatalogClient {
         this.hasTables = hasTables;
         environment = node.getEnvironment();
         log = new LogClient(node);
-        leases = new LeaseManager(node, log, this::applyVersion, isSoleCoordinator);
+        validator = new LeaseValidator(node);
+        leases = new LeaseManager(node, log, validator, this::applyVersion, isSoleCoordinator);
         confirmations = new Confirmations(node);
         voters = new VoterManager(node, log, isDrained);
     }
@@ -77,6 +80,7 @@ public final class CatalogClient {
         environment.execute(() -> {
             node.setClient(this);
             leases.renewRepeatedly();
+            leases.extendRepeatedly();
             manageVoters();
         });
     }
@@ -198,7 +202,11 @@ public final class CatalogClient {
 
     void receiveMessage(String senderId, ClientMessage message) {
         switch (message) {
-            case LogResponse response -> log.receiveResponse(response);
+            case LogResponse response -> {
+                log.receiveResponse(response);
+                validator.completeValidations();
+            }
+            case ValidationResponse response -> validator.receiveResponse(senderId, response);
             case ApplyRequest(CatalogVersion version) -> acknowledgeVersion(senderId, version);
             case ApplyResponse(long generation) -> confirmations.recordAppliedGeneration(senderId, generation);
             case RecoveryResponse response -> {

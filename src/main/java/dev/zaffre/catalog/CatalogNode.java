@@ -8,6 +8,7 @@ import dev.zaffre.catalog.Envelope.LogRequest;
 import dev.zaffre.catalog.Envelope.LogResponse;
 import dev.zaffre.catalog.Envelope.RecoveryRequest;
 import dev.zaffre.catalog.Envelope.RecoveryResponse;
+import dev.zaffre.catalog.Envelope.ValidationRequest;
 import dev.zaffre.common.Metrics;
 import java.io.IOException;
 import java.time.Duration;
@@ -358,6 +359,8 @@ public final class CatalogNode {
         Body body = envelope.body();
         if (body instanceof LogRequest request && voter != null) {
             voter.serveRequest(senderId, request);
+        } else if (body instanceof ValidationRequest request && voter != null) {
+            voter.answerValidation(senderId, request);
         } else if (body instanceof LogResponse response && !response.clientId().equals(self.id())) {
             sendMessage(response.clientId(), response);
         } else if (body instanceof Heartbeat heartbeat && heartbeat.requestsReply()) {

@@ -75,4 +75,10 @@ record Envelope(
 
     record RecoveryResponse(@Nullable VoterLog log, CatalogVersion committedVersion, long recoveryId)
             implements ClientMessage {}
+
+    /** A voter answers only if its log ends with the sender's {@code lease}. See {@link LeaseValidator}. */
+    record ValidationRequest(long requestId, Lease lease) implements Body {}
+
+    /** {@code lastGeneration} is the newest in the voter's durable log, committed or not. */
+    record ValidationResponse(long requestId, long lastGeneration) implements ClientMessage {}
 }

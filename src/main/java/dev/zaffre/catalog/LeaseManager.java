@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +13,9 @@ import org.slf4j.LoggerFactory;
 /** Renews a coordinator's own lease, and removes the leases of the coordinators that have stopped responding. */
 final class LeaseManager {
     private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** The age of a lease above which its renewal through the leader is overdue. */
+    private static final Duration MAX_RENEWAL_INTERVAL = CatalogNode.TICK.plusMillis(100);
 
     /** Above the interval at which workers contact a coordinator. */
     private static final Duration DUPLICATE_TIMEOUT = Duration.ofMillis(2_500);
@@ -25,6 +29,7 @@ final class LeaseManager {
     private final CatalogNode node;
     private final Environment environment;
     private final LogClient log;
+    private final LeaseValidator validator;
     private final Function<CatalogVersion, CompletableFuture<?>> applyVersion;
     private final boolean isSoleCoordinator;
 
@@ -38,10 +43,12 @@ final class LeaseManager {
     LeaseManager(
             CatalogNode node,
             LogClient log,
+            LeaseValidator validator,
             Function<CatalogVersion, CompletableFuture<?>> applyVersion,
             boolean isSoleCoordinator) {
         this.node = node;
         this.log = log;
+        this.validator = validator;
         this.applyVersion = applyVersion;
         this.isSoleCoordinator = isSoleCoordinator;
         environment = node.getEnvironment();
@@ -84,19 +91,8 @@ final class LeaseManager {
 
     /** Renews the lease now, and then after each tick. */
     void renewRepeatedly() {
-        long expiryNanos = environment.getNanos() + Lease.DURATION.toNanos();
-        long expectedInvalidationCount = invalidationCount;
         revocationNanos.keySet().retainAll(node.getCommittedState().leases().values());
-        var _ = log.updateState(RENEWAL_TIMEOUT, state -> addOwnLease(expireOtherLeases(state)))
-                .thenCompose(state -> applyVersion
-                        .apply(state.version())
-                        .thenRunAsync(
-                                () -> {
-                                    if (invalidationCount == expectedInvalidationCount) {
-                                        grant = new Grant(expiryNanos, chooseKind(state) == Lease.Kind.UNLIMITED);
-                                    }
-                                },
-                                environment))
+        var _ = renewLease(() -> log.updateState(RENEWAL_TIMEOUT, state -> addOwnLease(expireOtherLeases(state))))
                 .whenCompleteAsync(
                         (_, failure) -> environment.schedule(
                                 failure == null && !hasLease() && findDuplicateAddress() == null
@@ -104,6 +100,45 @@ final class LeaseManager {
                                         : CatalogNode.TICK,
                                 this::renewRepeatedly),
                         environment);
+    }
+
+    /** At each tick, renews an overdue lease without the leader, which may be lost or busy with writes. These reads overlap. */
+    void extendRepeatedly() {
+        // Overlapping renewals could restore an unlimited lease after limitGrant.
+        if (isSoleCoordinator) {
+            return;
+        }
+        environment.schedule(CatalogNode.TICK, this::extendRepeatedly);
+        Grant current = grant;
+        VoterGroup group = node.findGroup();
+        Lease lease = node.getCommittedState().leases().get(node.getSelf().id());
+        if (current != null
+                && group != null
+                && lease != null
+                && current.expiryNanos() - environment.getNanos()
+                        < Lease.DURATION.minus(MAX_RENEWAL_INTERVAL).toNanos()) {
+            var _ = renewLease(() -> validator.validateLease(group, lease));
+        }
+    }
+
+    /** {@code readState} returns a state whose version and own lease no commit before its call has superseded. */
+    private CompletableFuture<?> renewLease(Supplier<CompletableFuture<LogState>> readState) {
+        long expiryNanos = environment.getNanos() + Lease.DURATION.toNanos();
+        long expectedInvalidationCount = invalidationCount;
+        return readState
+                .get()
+                .thenCompose(state -> applyVersion
+                        .apply(state.version())
+                        .thenRunAsync(
+                                () -> {
+                                    Grant current = grant;
+                                    if (invalidationCount == expectedInvalidationCount
+                                            && containsOwnLease(state)
+                                            && (current == null || expiryNanos - current.expiryNanos() >= 0)) {
+                                        grant = new Grant(expiryNanos, chooseKind(state) == Lease.Kind.UNLIMITED);
+                                    }
+                                },
+                                environment));
     }
 
     private LogState addOwnLease(LogState state) {
@@ -117,10 +152,14 @@ final class LeaseManager {
             invalidateLease();
             return state;
         }
-        Lease lease = state.leases().get(self.id());
-        return lease != null && lease.incarnation() == self.incarnation() && lease.kind() == kind
-                ? state
-                : state.withLease(self.id(), self.incarnation(), kind);
+        return containsOwnLease(state) ? state : state.withLease(self.id(), self.incarnation(), kind);
+    }
+
+    private boolean containsOwnLease(LogState state) {
+        Lease lease = state.leases().get(node.getSelf().id());
+        return lease != null
+                && lease.incarnation() == node.getSelf().incarnation()
+                && lease.kind() == chooseKind(state);
     }
 
     private boolean isHeldByDuplicate(LogState state) {

@@ -42,11 +42,14 @@ final class LogClient {
     void receiveResponse(LogResponse response) {
         LogState state = response.state();
         // A final state may be out of date, so the request is repeated in the next group.
-        Update update = state.isFinal() ? null : updatesByRequestId.remove(response.requestId());
-        if (update == null) {
+        if (state.isFinal()) {
             return;
         }
         node.recordCommittedState(state);
+        Update update = updatesByRequestId.remove(response.requestId());
+        if (update == null) {
+            return;
+        }
         if (update.function().apply(state).equals(state)) {
             update.result().complete(state);
         } else {

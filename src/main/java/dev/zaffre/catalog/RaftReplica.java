@@ -41,6 +41,8 @@ final class RaftReplica {
     private final RaftClock clock;
     private final RaftNode raft;
     private final Map<Long, CompletableFuture<LogState>> resultsByRequestId = new HashMap<>();
+    private CompletableFuture<?> lastProposal = CompletableFuture.completedFuture(null);
+    private long lastProposedSequence;
     private boolean mayCampaign;
     private boolean isStopped;
 
@@ -92,7 +94,7 @@ final class RaftReplica {
         resultsByRequestId.values().removeIf(CompletableFuture::isDone);
         return resultsByRequestId.computeIfAbsent(requestId, _ -> {
             CompletableFuture<Ordered<LogState>> result =
-                    operation.equals(LogState.NO_OPERATION) ? readState() : replicateOperation(operation);
+                    operation.equals(LogState.NO_OPERATION) ? readState() : proposeState(operation);
             return result.thenApply(Ordered::getResult);
         });
     }
@@ -104,6 +106,18 @@ final class RaftReplica {
 
     private CompletableFuture<Ordered<LogState>> readState() {
         return raft.query(LogState.NO_OPERATION, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+    }
+
+    /** A proposal that conflicts with the last one cannot take effect, so a read answers it, which costs no write. */
+    private CompletableFuture<Ordered<LogState>> proposeState(String operation) {
+        long sequence = LogState.decode(operation).sequence();
+        if (sequence <= lastProposedSequence && !lastProposal.isCompletedExceptionally()) {
+            return lastProposal.thenCompose(_ -> readState());
+        }
+        CompletableFuture<Ordered<LogState>> result = replicateOperation(operation);
+        lastProposal = result;
+        lastProposedSequence = sequence;
+        return result;
     }
 
     /** A follower with a request in flight would get the entry only with the next heartbeat, unless a read is waiting. */

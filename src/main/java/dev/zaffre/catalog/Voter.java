@@ -6,6 +6,8 @@ import dev.zaffre.catalog.Envelope.Heartbeat;
 import dev.zaffre.catalog.Envelope.LogRequest;
 import dev.zaffre.catalog.Envelope.LogResponse;
 import dev.zaffre.catalog.Envelope.RaftPacket;
+import dev.zaffre.catalog.Envelope.ValidationRequest;
+import dev.zaffre.catalog.Envelope.ValidationResponse;
 import dev.zaffre.catalog.Envelope.VoterMessage;
 import java.io.IOException;
 import java.util.Collections;
@@ -164,6 +166,20 @@ final class Voter {
         } else if (leaderId != null && request.mayForward()) {
             node.sendMessage(
                     leaderId, new LogRequest(request.clientId(), request.requestId(), request.operation(), false));
+        }
+    }
+
+    /** A restarted voter may lack entries that it has acknowledged, and a recovery may have superseded a fenced one's log. */
+    void answerValidation(String senderId, ValidationRequest request) {
+        VoterLog log = findLog();
+        if (log == null || hasRestarted || isFenced) {
+            return;
+        }
+        LogState state = log.computeLastState();
+        if (!state.isFinal() && request.lease().equals(state.leases().get(senderId))) {
+            node.sendMessage(
+                    senderId,
+                    new ValidationResponse(request.requestId(), state.version().generation()));
         }
     }
 

@@ -58,6 +58,34 @@ class CatalogProtocolTest {
     }
 
     @Test
+    void aMinorityOfTheVotersExtendsNoLease() {
+        startCluster(2, 3, 0);
+
+        cluster.partitionNetwork(List.of(getCoordinator(1), getWorker(0)));
+
+        assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
+        assertThat(getCoordinator(1).readVersion()).isEmpty();
+    }
+
+    @Test
+    void votersWithALaterVersionExtendNoLease() {
+        startCluster(2, 3, 0);
+        CatalogNode writer = getCoordinator(0).getNode();
+        LogState initialState = writer.getCommittedState();
+        cluster.blockLink(getCoordinator(0), getCoordinator(1));
+        CompletableFuture<?> append = history.appendToken(getCoordinator(0));
+        assertThat(history.runUntil(
+                        COMMIT_LIMIT, () -> !writer.getCommittedState().equals(initialState)))
+                .isTrue();
+
+        cluster.partitionNetwork(List.of(getCoordinator(0)));
+        cluster.listMachines().subList(1, 5).forEach(machine -> machine.writeDuration = Duration.ofSeconds(3));
+
+        history.runFor(RESUMPTION_LIMIT);
+        assertThat(append).isCompleted();
+    }
+
+    @Test
     void aCoordinatorThatCannotApplyACommitGivesUpItsLeaseAtOnce() {
         startCluster(2, 3, 0);
 
@@ -240,7 +268,6 @@ class CatalogProtocolTest {
     }
 
     @Test
-    @ExpectedToFail("An election and the first commits take several consecutive writes")
     void statementsContinueAfterALeadersLossIfWritesTakeSeconds() {
         startCluster(2, 3, 0);
         cluster.listMachines().subList(2, 5).forEach(worker -> worker.writeDuration = Duration.ofSeconds(2));
@@ -252,16 +279,73 @@ class CatalogProtocolTest {
                 .isFalse();
     }
 
+    @Test
+    @ExpectedToFail(
+            "Only the next leader can tell whether the last entry is committed, and its election takes several writes")
+    void statementsContinueAfterALeadersLossDuringACommitIfWritesTakeSeconds() {
+        startCluster(2, 3, 0);
+        cluster.listMachines().forEach(machine -> machine.writeDuration = Duration.ofSeconds(2));
+        var _ = history.appendToken(getCoordinator(0));
+        history.runFor(Duration.ofSeconds(1));
+
+        getCoordinator(0).kill();
+
+        assertThat(history.runUntil(
+                        RESUMPTION_LIMIT, () -> getCoordinator(1).readVersion().isEmpty()))
+                .isFalse();
+    }
+
+    @Test
+    void statementsContinueDuringConcurrentCommitsOnSlowDisks() {
+        var _ = startContinuousCommits(Duration.ofMillis(700));
+
+        assertThat(history.runUntil(
+                        Duration.ofMinutes(1),
+                        () -> cluster.listCoordinators().stream()
+                                .anyMatch(
+                                        coordinator -> coordinator.readVersion().isEmpty())))
+                .isFalse();
+    }
+
+    @Test
+    void conflictingProposalsCostNoWrites() {
+        Duration writeDuration = Duration.ofMillis(300);
+        var _ = startContinuousCommits(writeDuration);
+
+        history.runFor(writeDuration.multipliedBy(200));
+
+        assertThat(getCoordinator(0).getNode().getCommittedState().version().generation())
+                .isGreaterThan(80);
+    }
+
+    @Test
+    @ExpectedToFail("Coordinators share no commit, and each waits through two conflicts for its priority")
+    void concurrentCommitsOfFourCoordinatorsSucceedIfWritesTakeASecond() {
+        CompletableFuture<?> commits = startContinuousCommits(Duration.ofSeconds(1));
+
+        assertThat(history.runUntil(Duration.ofHours(1), commits::isDone)).isTrue();
+        assertThat(commits).isCompleted();
+    }
+
+    private CompletableFuture<?> startContinuousCommits(Duration writeDuration) {
+        startCluster(4, 1, 0);
+        cluster.listMachines().forEach(machine -> machine.writeDuration = writeDuration);
+        return commitOnEveryCoordinator();
+    }
+
+    private CompletableFuture<?> commitOnEveryCoordinator() {
+        return CompletableFuture.allOf(cluster.listCoordinators().stream()
+                .map(coordinator -> commitConsecutively(coordinator, 100))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void coordinatorsThatCommitContinuouslyDoNotStarveEachOther(int coordinatorCount) {
         startCluster(coordinatorCount, 3, 0);
         cluster.listMachines().forEach(machine -> machine.writeDuration = Duration.ofMillis(100));
 
-        CompletableFuture<?>[] sequences = cluster.listCoordinators().stream()
-                .map(coordinator -> commitConsecutively(coordinator, 100))
-                .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture<?> allCommits = CompletableFuture.allOf(sequences);
+        CompletableFuture<?> allCommits = commitOnEveryCoordinator();
 
         assertThat(cluster.runUntil(Duration.ofMinutes(3), allCommits::isDone)).isTrue();
         assertThat(allCommits).isCompleted();

@@ -45,6 +45,15 @@ class CatalogSimulationTest {
         runSimulation(seed, STEP_COUNT / 3, this::runOperatorStep);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyReadSeesEveryConfirmedCommitWithSlowDisks(long seed) {
+        runSimulation(seed, STEP_COUNT, machine -> {
+            injectFault(machine);
+            cluster.listMachines().forEach(each -> each.writeDuration = Duration.ofMillis(random.nextInt(1_000)));
+        });
+    }
+
     private void runSimulation(long seed, int stepCount, Consumer<Machine> runStep) {
         random = new Random(Hashing.combine(seed, 1));
         cluster =
@@ -181,6 +190,7 @@ class CatalogSimulationTest {
         cluster.healNetwork();
         for (Machine machine : cluster.listMachines()) {
             machine.isDiskFull = false;
+            machine.writeDuration = Duration.ZERO;
             machine.start();
             machine.resume();
         }
