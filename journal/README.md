@@ -230,6 +230,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Signing out of the page while offline left the SQL visible](offline-sign-out.md)
 - [A busy coordinator starved the commits of others](busy-coordinator-starved-commits.md)
 - [Slow disks prevented every election](slow-disks-prevented-elections.md)
+- [Slow disks let the leases expire](slow-disks-expired-leases.md)
+- [Concurrent changes waited for each other's commits](concurrent-changes-share-commits.md)
 - [Stored invalid UTF-8 merged distinct strings](invalid-utf8-merged-strings.md)
 - [Subqueries in PARTITION BY, and those that read a column of USING, were refused](refused-subquery-forms.md)
 - [Subquery images exceeded worker memory](subquery-images-exceeded-worker-memory.md)
