@@ -5,10 +5,15 @@ again with all nodes. The added worker's catalog replaced the newer ones. Only a
 
 **Cause.** A node with stored format 3 adopted any group of its cluster, and the first coordinator did not migrate if any node had a group.
 
-**Fix.** A group records the generation of format 3 that it continues. A node with that format ignores a group of an earlier generation, or one from
-a worker that its catalog does not list, unless the group has a quorum, names this process, or comes from a majority of its voters. The coordinator
+**Fix.** A group records the generation of format 3 that it continues. A node with that format ignores a group of an earlier generation,
+unless the group has a quorum, names this process, or comes from a majority of its voters. The coordinator
 then migrates again. `cluster start` ignores a group of an earlier generation if most disks have format 3.
 
-**Cost.** The group gains a field. An upgrade that an earlier release made has no generation, so only its added workers are recognized.
+**Cost.** The group gains a field.
+
+**Failed attempt.** The first fix also ignored any group from a worker that the catalog does not list. An independent test showed that old disks of two
+original nodes then migrated again beside a current worker, and served old rows. Without a later generation, the two situations have the same disks,
+so that rule was removed. An upgrade by an earlier release, which recorded no generation, is not recognized either. A coordinator with an empty disk
+adopts the leftover group, which the workers reject, so the cluster stays `BUSY`; no fix was tried for that.
 
 **Test.** `UndoneUpgradeTest`.

@@ -11,18 +11,52 @@ import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UndoneUpgradeTest {
     private static final String FIXTURE =
             Path.of("src/test/resources/stored-format-3").toAbsolutePath().toString();
 
+    @TempDir
+    Path root;
+
     @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "true, true"})
-    void aWorkerOfAnUndoneUpgradeDoesNotReplaceTheCatalog(boolean hasChanged, boolean isOffline, @TempDir Path root)
+    @ValueSource(booleans = {false, true})
+    void anUndoneUpgradeDoesNotReplaceLaterChanges(boolean isOffline) throws IOException {
+        assertThat(adoptsFirstUpgrade(/* hasChanged= */ true, isOffline, List.of(WRITER, "worker-0")))
+                .isFalse();
+    }
+
+    @Test
+    void oldDisksAdoptTheGroupOfAWorkerThatJoinedLater() throws IOException {
+        assertThat(adoptsFirstUpgrade(/* hasChanged= */ false, /* isOffline= */ false, List.of(WRITER, "worker-0")))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An undone upgrade without later changes looks like old disks",
+            withExceptions = AssertionError.class)
+    void anUndoneUpgradeDoesNotReplaceAnUnchangedCatalog() throws IOException {
+        assertThat(adoptsFirstUpgrade(/* hasChanged= */ false, /* isOffline= */ false, List.of(WRITER, "worker-0")))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A coordinator with an empty disk adopts any group", withExceptions = AssertionError.class)
+    void anEmptyCoordinatorIgnoresAnUndoneUpgrade() throws IOException {
+        assertThat(adoptsFirstUpgrade(/* hasChanged= */ true, /* isOffline= */ false, List.of("worker-0")))
+                .isFalse();
+    }
+
+    /** Upgrades with an added worker, erases the other nodes, restores {@code restoredIds} and upgrades again. */
+    private boolean adoptsFirstUpgrade(boolean hasChanged, boolean isOffline, List<String> restoredIds)
             throws IOException {
         try (StorageCluster cluster = new StorageCluster(root)) {
             cluster.setSetting("storage.compaction_interval", "1h");
@@ -43,6 +77,8 @@ class UndoneUpgradeTest {
             }
             for (String id : List.of(WRITER, "worker-0")) {
                 cluster.eraseDisk(id);
+            }
+            for (String id : restoredIds) {
                 cluster.copyDisk(FIXTURE, id);
             }
 
@@ -52,14 +88,21 @@ class UndoneUpgradeTest {
             }
             cluster.startCoordinator(WRITER);
             cluster.startWorker("worker-1");
+            CatalogFile file = getCatalogFile(cluster, WRITER);
+            Instant deadline = Instant.now().plusSeconds(5);
+            waitUntil(
+                    "the added worker has offered its group",
+                    () -> file.readGroup() != null || Instant.now().isAfter(deadline));
             cluster.startWorker("worker-0");
+            waitUntil("the coordinator has a group", () -> file.readGroup() != null);
+            if (file.readGroup().group().id().historyId() == undone.id().historyId()) {
+                return true;
+            }
             cluster.waitUntilCaughtUp("worker-0");
             cluster.waitUntilCaughtUp("worker-1");
             StorageCluster.waitForLease(cluster.getWriter());
-
-            assertThat(getCatalogFile(cluster, WRITER).readGroup().group().id().historyId())
-                    .isNotEqualTo(undone.id().historyId());
             assertThat(cluster.readTable("items")).containsExactlyInAnyOrderElementsOf(expectedRows);
+            return false;
         }
     }
 

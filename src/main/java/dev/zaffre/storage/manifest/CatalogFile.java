@@ -76,9 +76,7 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
     @Override
     public boolean isUndoneUpgrade(Member sender, VoterGroup group) {
         Format3Catalog catalog = readFormat3Catalog();
-        return catalog != null
-                && (catalog.hasChangedSince(group)
-                        || !(sender.isCoordinator() || catalog.workerIds().contains(sender.id())));
+        return catalog != null && catalog.hasChangedSince(group);
     }
 
     /** Renames the file of a stopped node, if it has one, so that the node adopts the catalog of the cluster that it joins. */
