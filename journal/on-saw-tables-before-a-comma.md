@@ -8,4 +8,6 @@ was refused as ambiguous.
 **Fix.** It is corrected for every join, unless its condition names such a table, which PostgreSQL refuses and which keeps working. An unqualified
 column of such a table is now refused too.
 
+An independent test of the fix found that a subquery in such a condition kept a lookup table from getting its keys, so that join is not moved either.
+
 **Test.** `postgres/scopes-and-coercions.sql`, under "ON does not see the tables before a comma".

@@ -9,7 +9,7 @@ next request waited for 30 s.
 while it waits. The next query took 0.06 and 0.13 s. A lower limit on the length was rejected, because lists of thousands of words work today.
 
 **Cost.** An abandoned parse runs to its end, sharing a core with queries, and its heap is not accounted meanwhile. The pool bounds both. Another
-long pattern may wait for it.
+long pattern may wait for it: an independent test measured 44 s behind three patterns of 390,000 characters.
 
-**Test.** `RegexClassesTest.cancellationDoesNotWaitForTheParser`. It replaces the expected failure `longPatternsAreParsedInLinearTime`, which
-asked for a faster parser instead of cancellation. The parser is still quadratic.
+**Test.** `RegexClassesTest.cancellationDoesNotWaitForTheParser`. The parser is still quadratic, so
+`longPatternsAreParsedInLinearTime` is expected to fail.

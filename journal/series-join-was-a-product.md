@@ -6,6 +6,8 @@
 product apart, so the equality read three inputs and was no join key.
 
 **Fix.** A product of constants with computed columns stays one input. The join takes under a second, and 60 joins to series of five lengths
-gave DuckDB's answers. No cost was seen.
+gave DuckDB's answers.
+
+**Cost.** A cross join may build the whole series: with 100M rows and `LIMIT 2`, it took 7 to 9 s instead of 0.1 s.
 
 **Test.** `PlanShapeTest.aSeriesIsJoinedOnItsValue`.

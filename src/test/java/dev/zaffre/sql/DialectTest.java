@@ -99,6 +99,23 @@ class DialectTest {
     }
 
     @Test
+    void onlyCaseHasTheNameOfItsLastOperand() {
+        assertThat(plan("SELECT if(true, 1, store_id), CASE WHEN true THEN 1 ELSE store_id END FROM store")
+                        .columns())
+                .extracting(Column::name)
+                .containsExactly("case", "store_id");
+    }
+
+    @Test
+    void aLookupTableAfterACommaGetsItsKeysBesideASubquery() {
+        assertThat(
+                        Plans.describeShape(
+                                "SELECT count(*) FROM sales s, customer_profile c LEFT JOIN store t"
+                                        + " ON t.region = c.segment AND t.store_id > (SELECT min(product_id) FROM product) WHERE s.customer_id = c.customer_id"))
+                .anyMatch(fragment -> fragment.contains("lookup"));
+    }
+
+    @Test
     void starRepeatsNamesAndPutsMergedColumnsFirst() {
         assertThat(plan("SELECT * FROM store a JOIN store b USING (region), store c")
                         .columns())

@@ -56,8 +56,8 @@ final class ColumnNames {
         return switch (Operation.find(call.getOperator())) {
             case Operation.Cast cast ->
                 deriveLastOperandName(call, isOutermost ? cast.target().name() : ANONYMOUS);
-            case Operation.Named named
-            when named.name().equals("case") -> deriveLastOperandName(call, isOutermost ? "case" : ANONYMOUS);
+            case Operation.Named _
+            when OpaqueFunction.hasName(call, "case") -> deriveLastOperandName(call, isOutermost ? "case" : ANONYMOUS);
             case Operation.Aggregate aggregate -> aggregate.name();
             case Operation.Window window -> window.definition().name();
             case Operation.Named named

@@ -265,7 +265,10 @@ final class ExpressionNormalizer {
         if (name.equals("if") && (call.operandCount() == 2 || call.operandCount() == 3)) {
             SqlNode otherwise =
                     call.operandCount() == 3 ? call.operand(2) : SqlLiteral.createNull(call.getParserPosition());
-            return createCall("case", call, normalizeAll(List.of(call.operand(0), call.operand(1), otherwise)));
+            return new OpaqueFunction(name, new Operation.Named("case", RewrittenSql.getLineNumber(call)))
+                    .createCall(
+                            call.getParserPosition(),
+                            normalizeAll(List.of(call.operand(0), call.operand(1), otherwise)));
         }
         if (name.equals("date") && call.operandCount() == 1) {
             // With the name of the cast, it matches a group key of that spelling.

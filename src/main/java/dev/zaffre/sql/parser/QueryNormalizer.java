@@ -206,21 +206,23 @@ final class QueryNormalizer {
         // PostgreSQL refuses an ON that names a table before the comma, but its meaning is clear.
         boolean followsComma = copy.getLeft() instanceof SqlJoin comma
                 && comma.getJoinType() == JoinType.COMMA
-                && !namesTableOf(copy.getCondition(), comma.getLeft());
+                && !mayReadTableOf(copy.getCondition(), comma.getLeft());
         return dependsOnPrecedence || followsComma ? moveBelowComma(copy) : copy;
     }
 
-    /** Returns whether a column in {@code node} is qualified with the name of a table of {@code from}. */
-    private static boolean namesTableOf(@Nullable SqlNode node, SqlNode from) {
+    /** Returns whether {@code node} has a subquery, or a column that is qualified with the name of a table of {@code from}. */
+    private static boolean mayReadTableOf(@Nullable SqlNode node, SqlNode from) {
         if (from instanceof SqlJoin join) {
-            return namesTableOf(node, join.getLeft()) || namesTableOf(node, join.getRight());
+            return mayReadTableOf(node, join.getLeft()) || mayReadTableOf(node, join.getRight());
         }
         return switch (node) {
             case SqlIdentifier column ->
                 column.names.size() > 1
                         && column.names.get(column.names.size() - 2).equalsIgnoreCase(SqlValidatorUtil.alias(from));
-            case SqlCall call -> call.getOperandList().stream().anyMatch(operand -> namesTableOf(operand, from));
-            case SqlNodeList list -> list.stream().anyMatch(element -> namesTableOf(element, from));
+            case SqlCall call ->
+                call.isA(SqlKind.QUERY)
+                        || call.getOperandList().stream().anyMatch(operand -> mayReadTableOf(operand, from));
+            case SqlNodeList list -> list.stream().anyMatch(element -> mayReadTableOf(element, from));
             case null, default -> false;
         };
     }

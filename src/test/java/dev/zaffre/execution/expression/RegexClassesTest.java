@@ -20,6 +20,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cost of parsing is measured in allocated bytes, which do not depend on the machine's load. */
 class RegexClassesTest {
@@ -30,6 +31,12 @@ class RegexClassesTest {
     void alternativeClassesAreParsedInLinearTime(String member) {
         assertThat(measureAllocatedBytes(String.join("|", Collections.nCopies(1_999, member))))
                 .isLessThan(MAX_ALLOCATED_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail("RE2/J's parser copies the rest of the pattern at each escape")
+    void longPatternsAreParsedInLinearTime() {
+        assertThat(measureAllocatedBytes("\\s".repeat(30_000) + "|é")).isLessThan(MAX_ALLOCATED_BYTES);
     }
 
     @Test
