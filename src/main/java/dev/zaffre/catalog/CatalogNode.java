@@ -335,7 +335,7 @@ public final class CatalogNode {
     /** Records a {@code sender} that may remain from an undone upgrade. A majority of its group's voters shows that it does not. */
     private boolean keepsEarlierFormat(Member sender, Branch other) {
         VoterGroup next = other.group();
-        if (!other.isUnproven() || next.voters().contains(self) || !environment.isUndoneUpgrade(sender, next)) {
+        if (!other.isUnproven() || next.voters().contains(self) || !environment.isUndoneUpgrade(next)) {
             return false;
         }
         undoneUpgradeNodeIds.add(sender.id());

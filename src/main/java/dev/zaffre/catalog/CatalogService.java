@@ -41,7 +41,7 @@ public final class CatalogService implements AutoCloseable {
         void retainFiles() throws IOException;
 
         /** See {@link Environment#isUndoneUpgrade}. */
-        boolean isUndoneUpgrade(Member sender, VoterGroup group);
+        boolean isUndoneUpgrade(VoterGroup group);
     }
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
@@ -146,8 +146,8 @@ public final class CatalogService implements AutoCloseable {
         }
 
         @Override
-        public boolean isUndoneUpgrade(Member sender, VoterGroup group) {
-            return file.isUndoneUpgrade(sender, group);
+        public boolean isUndoneUpgrade(VoterGroup group) {
+            return file.isUndoneUpgrade(group);
         }
 
         private static void runTask(Runnable task) {

@@ -35,5 +35,5 @@ interface Environment extends Executor {
     void retainFiles() throws IOException;
 
     /** Returns whether the node's catalog has an earlier format, and {@code group} may remain from an upgrade that was undone. */
-    boolean isUndoneUpgrade(Member sender, VoterGroup group);
+    boolean isUndoneUpgrade(VoterGroup group);
 }

@@ -279,7 +279,7 @@ final class SimulatedCluster {
         }
 
         @Override
-        public boolean isUndoneUpgrade(Member sender, VoterGroup group) {
+        public boolean isUndoneUpgrade(VoterGroup group) {
             return false;
         }
 

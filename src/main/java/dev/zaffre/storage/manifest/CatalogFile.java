@@ -1,7 +1,6 @@
 package dev.zaffre.storage.manifest;
 
 import dev.zaffre.catalog.CatalogService;
-import dev.zaffre.catalog.Member;
 import dev.zaffre.catalog.StoredGroup;
 import dev.zaffre.catalog.VoterGroup;
 import dev.zaffre.common.ErrorCode;
@@ -74,7 +73,7 @@ public record CatalogFile(StorageDirectory directory) implements CatalogService.
     }
 
     @Override
-    public boolean isUndoneUpgrade(Member sender, VoterGroup group) {
+    public boolean isUndoneUpgrade(VoterGroup group) {
         Format3Catalog catalog = readFormat3Catalog();
         return catalog != null && catalog.hasChangedSince(group);
     }
